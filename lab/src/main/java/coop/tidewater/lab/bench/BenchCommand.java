@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -70,6 +71,12 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Only node 0 is a process; the runner plays the others.")
     private @Nullable Integer realNodes;
 
+    @Option(
+            names = "--release",
+            paramLabel = "DIR",
+            description = "Runs the nodes of the release that is built there, so that one runner times both.")
+    private @Nullable Path releaseFolder;
+
     @Option(names = "--dir", paramLabel = "DIR", description = "Where the run's temporary folder goes.")
     private Path parentFolder = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -104,7 +111,9 @@ public final class BenchCommand implements Callable<Integer> {
         var crowding = new Crowding(processes, Runtime.getRuntime().availableProcessors());
         Map<String, Object> options = new LinkedHashMap<>();
         ShareRecord record;
-        try (LocalNetwork network = new LocalNetwork(plan, processes, wide, parentFolder)) {
+        Optional<Release> release =
+                Optional.ofNullable(releaseFolder).map(folder -> new Release(folder, planOptions.workloadFile()));
+        try (LocalNetwork network = new LocalNetwork(plan, processes, wide, release, parentFolder)) {
             output.progress("founding %,d members, %,d spaces and %s GB of posts"
                     .formatted(
                             plan.workload().members(),
@@ -124,6 +133,7 @@ public final class BenchCommand implements Callable<Integer> {
             } finally {
                 tellOfLogs(network);
             }
+            release.ifPresent(other -> options.put("release", other.folder().toString()));
             options.put("wan", wide);
             options.put("keep_mb", keptMegabytes);
             options.put("private", plan.isPrivate());
@@ -215,8 +225,14 @@ public final class BenchCommand implements Callable<Integer> {
             throw new WorkloadException(
                     "--real-nodes can only be 1, of at least " + PlayedNodes.MIN_ROSTER_SIZE + " nodes");
         }
-        if (realNodes != null && !plan.workload().faults().isEmpty()) {
-            throw new WorkloadException("--real-nodes 1 takes no workload with faults: played nodes suffer none");
+        if (realNodes != null && !plan.faults().strikes().stream().allMatch(PlayedNodes::canPlayBeside)) {
+            throw new WorkloadException("with --real-nodes 1 each fault must hit node 0 alone, as \"share\": 0 with"
+                    + " \"pick\": \"busiest\" does, and be no lie and no leave: played nodes suffer none");
+        }
+        if (releaseFolder != null
+                && (realNodes != null || keptMegabytes != null || plan.nodes() > Release.MOST_NODES)) {
+            throw new WorkloadException(
+                    "--release takes up to " + Release.MOST_NODES + " nodes, all of them real, and no --keep-mb");
         }
     }
 

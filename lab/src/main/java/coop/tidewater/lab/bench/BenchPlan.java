@@ -70,7 +70,8 @@ record BenchPlan(Scaling scaling, Cast cast, FaultPlan faults, boolean hasFullQu
     }
 
     static String networkName(Workload scaled, int nodes) {
-        String description = nodes + " nodes, " + scaled;
+        // A field that is left out does not count, so that a runner can drive the nodes of an earlier release.
+        String description = (nodes + " nodes, " + scaled).replace(", visits=" + Optional.empty(), "");
         return "bench %016x"
                 .formatted(Hash.of(description.getBytes(StandardCharsets.UTF_8)).first());
     }

@@ -103,7 +103,7 @@ final class ClientMachine implements AutoCloseable {
         this.findings = findings;
         this.progress = progress;
         int cores = Runtime.getRuntime().availableProcessors();
-        Lanes lanes = Lanes.of(plan.workload(), plan.nodes(), share, client, cores);
+        Lanes lanes = Lanes.of(plan.workload(), plan.nodes(), share, cores);
         transport = new Transport(Math.min(MAX_TRANSPORT_THREADS, cores), LINGER, Integer.MAX_VALUE);
         verifier = new Verifier(network);
         connectionSets = Stream.generate(() -> new ClientConnections(
@@ -122,6 +122,7 @@ final class ClientMachine implements AutoCloseable {
                 ? Optional.of(new Devices(
                         verifier,
                         Optional.of(plan.cast()).filter(_ -> plan.isPrivate()).map(cast -> cast::key),
+                        plan.workload().traffic(),
                         SocketLimit.share(shareOfSockets)))
                 : Optional.empty();
         stage = new Stage(

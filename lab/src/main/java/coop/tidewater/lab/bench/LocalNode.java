@@ -2,6 +2,7 @@ package coop.tidewater.lab.bench;
 
 import coop.tidewater.lab.disk.Backup;
 import coop.tidewater.lab.disk.Folders;
+import coop.tidewater.lab.disk.SlowDisk;
 import coop.tidewater.lab.disk.VolatileDisk;
 import coop.tidewater.node.config.NodeFolder;
 import java.io.IOException;
@@ -24,6 +25,8 @@ final class LocalNode {
     private final Consumer<String> onCrash;
     private final Scratch scratch;
     private Optional<VolatileDisk> volatileDisk = Optional.empty();
+    private Optional<SlowDisk> slowDisk = Optional.empty();
+    private Optional<Throttle> throttle = Optional.empty();
     private @Nullable Process process;
     private boolean isPaused;
     private boolean isRetired;
@@ -45,9 +48,30 @@ final class LocalNode {
         volatileDisk = Optional.of(new VolatileDisk(folder.data(), shim));
     }
 
+    /** The same, if it is ever to {@link #delaySyncs}. */
+    synchronized void passSyncsThrough(Path shim) {
+        slowDisk = Optional.of(new SlowDisk(shim, folder.path().resolve("sync-micros")));
+    }
+
+    synchronized void delaySyncs(double millis) throws IOException {
+        slowDisk.orElseThrow().delaySyncs(millis);
+    }
+
+    synchronized void throttle(double cores) throws IOException {
+        if (process != null) {
+            throttle = Optional.of(new Throttle(process.toHandle(), cores));
+        }
+    }
+
+    synchronized void endThrottle() {
+        throttle.ifPresent(Throttle::close);
+        throttle = Optional.empty();
+    }
+
     synchronized void start() throws IOException {
         if (!isRetired && process == null) {
             List<String> words = new ArrayList<>(command);
+            slowDisk.ifPresent(disk -> words.addAll(0, disk.commandPrefix()));
             volatileDisk.ifPresent(disk -> words.addAll(0, disk.commandPrefix()));
             isPaused = false;
             process = new ProcessBuilder(words)
@@ -62,6 +86,7 @@ final class LocalNode {
     void kill() {
         Process doomed;
         synchronized (this) {
+            endThrottle();
             doomed = process;
             process = null;
         }

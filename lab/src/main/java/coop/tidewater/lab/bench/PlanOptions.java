@@ -64,6 +64,10 @@ final class PlanOptions {
         return isPrivate ? withQuotas.madePrivate() : withQuotas;
     }
 
+    Path workloadFile() {
+        return workload;
+    }
+
     String networkName() {
         return BenchPlan.networkName(scaling().apply(Workload.read(workload)), nodes());
     }

@@ -61,6 +61,8 @@ final class Saboteur implements AutoCloseable {
             case Fault.Kill _, Fault.OldDisk _, Fault.Wipe _ -> node.kill();
             // A machine without power closes no connection, so until it comes back it looks like a frozen one.
             case Fault.Pause _, Fault.PowerLoss _ -> node.pause();
+            case Fault.Throttle(double cores) -> node.throttle(cores);
+            case Fault.SlowDisk(double syncMillis) -> node.delaySyncs(syncMillis);
             case Fault.Leave _ -> departures.leave(victim.node());
             case Fault.Clock _, Fault.Lie _ -> Part.cue(step, node.folder());
             case Fault.Partition _, Fault.Slow _ -> {}
@@ -84,6 +86,8 @@ final class Saboteur implements AutoCloseable {
                 }
                 node.startOnEmptyDisk();
             }
+            case Fault.Throttle _ -> node.endThrottle();
+            case Fault.SlowDisk _ -> node.delaySyncs(0);
             case Fault.Leave _ -> departures.comeBack(victim.node());
             case Fault.Clock _, Fault.Lie _ -> Part.cue(step, node.folder());
             case Fault.Partition _, Fault.Slow _ -> {}

@@ -21,7 +21,7 @@ public final class Clients {
     private final long[] probesSigned;
 
     public Clients(Stage stage, Timers timers, NodeApi nodes, ClientHistory history) {
-        this(stage, timers, nodes, history, Integer.MAX_VALUE);
+        this(stage, timers, nodes, history, new Gateways(stage.nodes()), Integer.MAX_VALUE);
     }
 
     /**
@@ -29,12 +29,12 @@ public final class Clients {
      *
      * @param mostOpen a request that falls due while so many are open is given up unsent
      */
-    public Clients(Stage stage, Timers timers, NodeApi nodes, ClientHistory history, int mostOpen) {
+    public Clients(Stage stage, Timers timers, NodeApi nodes, ClientHistory history, Gateways gateways, int mostOpen) {
         this.stage = stage;
         this.timers = timers;
         tally = Tally.empty(stage.workload());
         recorder = new Recorder(stage, timers, nodes, tally, history);
-        errands = new Errands(stage, timers, tally, mostOpen);
+        errands = new Errands(stage, timers, tally, gateways, mostOpen);
         crowd = new Crowd(stage, timers, recorder, errands, tally);
         probesSigned = new long[stage.nodes()];
         List<Workload.Batch> batches = stage.workload().batches();

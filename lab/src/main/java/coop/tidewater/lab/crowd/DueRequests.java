@@ -5,11 +5,14 @@ import coop.tidewater.lab.workload.Draws;
 import coop.tidewater.lab.workload.Intent;
 import coop.tidewater.lab.workload.Shuffles;
 import coop.tidewater.lab.workload.Traffic.Hostile;
+import coop.tidewater.lab.workload.Traffic.Visits;
 import coop.tidewater.lab.workload.Workload;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Role;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -20,6 +23,18 @@ import java.util.random.RandomGenerator;
  * same draws, so the traffic does not depend on how many there are. A cue comes out unsigned: getting it signs it, on any thread.
  */
 public final class DueRequests {
+    /**
+     * A member's next request, and how many come after it.
+     *
+     * @param endsWithAction whether the last is the intent itself: one looks before one pays
+     */
+    private record Visit(double seconds, Intent intent, int node, int requestsLeft, boolean endsWithAction) {}
+
+    /** All have the same gaps, so this is the order in which they fall due. */
+    private final Queue<Visit> visits = new ArrayDeque<>();
+
+    private final int requestsOfAVisit;
+    private final double gapSeconds;
     private final Cast cast;
     private final ActionSigner signer;
     private final Share share;
@@ -49,6 +64,8 @@ public final class DueRequests {
         random = stage.random("traffic");
         nextNumber = new int[cast.population().people()];
         draws = cast.draws(0);
+        requestsOfAVisit = draws.traffic().visits().map(Visits::requests).orElse(1);
+        gapSeconds = draws.traffic().visits().map(Visits::gapSeconds).orElse(0.0);
         endSeconds = cast.workload().startSeconds(1);
     }
 
@@ -57,14 +74,16 @@ public final class DueRequests {
         Workload workload = cast.workload();
         while (phase < workload.phases().size()) {
             // Two Poisson streams are one at the sum of their rates, with a coin to say which an arrival belongs to.
-            double arrivalsPerAction = 1 + draws.traffic().readsPerAction();
+            double arrivalsPerAction = (1 + draws.traffic().readsPerAction()) / requestsOfAVisit;
             seconds += Draws.gapSeconds(workload.phases().get(phase).rate() * arrivalsPerAction, random);
+            continueVisitsUntil(Math.min(seconds, endSeconds));
             if (seconds < endSeconds) {
-                if (random.nextDouble(arrivalsPerAction) < 1) {
-                    submit(new Due(seconds, phase));
-                } else {
-                    read(new Due(seconds, phase));
-                }
+                boolean isAction = random.nextDouble(arrivalsPerAction) < 1;
+                Intent intent = draws.action(random);
+                boolean isWatched =
+                        isAction && variation.watchedShare() > 0 && random.nextDouble() < variation.watchedShare();
+                int node = isWatched ? variation.watchedNode() : draws.entryNode(intent.signer(), random);
+                ask(new Visit(seconds, intent, node, requestsOfAVisit - 1, isAction));
                 return true;
             }
             seconds = endSeconds;
@@ -76,10 +95,30 @@ public final class DueRequests {
         return false;
     }
 
-    private void submit(Due due) {
-        Intent intent = draws.action(random);
-        boolean isWatched = variation.watchedShare() > 0 && random.nextDouble() < variation.watchedShare();
-        int node = isWatched ? variation.watchedNode() : draws.entryNode(intent.signer(), random);
+    private void continueVisitsUntil(double untilSeconds) {
+        while (!visits.isEmpty() && visits.element().seconds() < untilSeconds) {
+            ask(visits.remove());
+        }
+    }
+
+    private void ask(Visit visit) {
+        var due = new Due(visit.seconds(), phase);
+        if (visit.requestsLeft() == 0 && visit.endsWithAction()) {
+            submit(due, visit.intent(), visit.node());
+        } else {
+            read(due, visit.intent(), visit.node());
+        }
+        if (visit.requestsLeft() > 0) {
+            visits.add(new Visit(
+                    visit.seconds() + gapSeconds,
+                    visit.intent(),
+                    visit.node(),
+                    visit.requestsLeft() - 1,
+                    visit.endsWithAction()));
+        }
+    }
+
+    private void submit(Due due, Intent intent, int node) {
         long number = nextNumber[intent.signer()]++;
         long bodySeed = random.nextLong();
         emit(
@@ -97,9 +136,7 @@ public final class DueRequests {
         }
     }
 
-    private void read(Due due) {
-        Intent intent = draws.action(random);
-        int node = draws.entryNode(intent.signer(), random);
+    private void read(Due due, Intent intent, int node) {
         Query<?> query;
         if (oldPosts > 0 && random.nextDouble() < draws.traffic().oldReads()) {
             query = new Query.OfPost(random.nextLong(oldPosts));

@@ -2,14 +2,8 @@ package coop.tidewater.lab.crowd;
 
 import coop.tidewater.client.failover.Failover;
 import coop.tidewater.client.failover.FailoverPolicy;
-import coop.tidewater.client.failover.Spill;
-import coop.tidewater.lab.wan.Sites;
-import coop.tidewater.lab.workload.Shuffles;
 import coop.tidewater.lab.workload.Traffic.Retry;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,16 +16,15 @@ final class Errands {
     /** What each account's own device has learnt, by its number. A map of millions would stall this thread as it grew. */
     private @Nullable FailoverPolicy[] policies = new FailoverPolicy[0];
 
-    /** A co-op's shared connections are those of one gateway, which runs the library. By their usual node. */
-    private final Map<Integer, Spill> gateways = new HashMap<>();
-
+    private final Gateways gateways;
     private final int mostOpen;
     private int open;
 
     /** Until a call's answer has been heard it takes memory, even if its errand is over. */
     private long openCalls;
 
-    Errands(Stage stage, Timers timers, Tally tally, int mostOpen) {
+    Errands(Stage stage, Timers timers, Tally tally, Gateways gateways, int mostOpen) {
+        this.gateways = gateways;
         this.mostOpen = mostOpen;
         this.stage = stage;
         this.timers = timers;
@@ -64,19 +57,7 @@ final class Errands {
         }
         return stage.hasDevice(account, timers.seconds())
                 ? policyOf(account).favourite(nowMillis())
-                : gateways.computeIfAbsent(drawnNode, this::newGateway).firstNode(drawnNode, nowMillis());
-    }
-
-    private Spill newGateway(int home) {
-        var policy = new FailoverPolicy(stage.nodes(), home);
-        introduceNodes(policy, home, new SplittableRandom(home));
-        return new Spill(policy);
-    }
-
-    private void introduceNodes(FailoverPolicy policy, int home, RandomGenerator lots) {
-        for (int node : Shuffles.distinct(FailoverPolicy.NODES_DRAWN, stage.nodes(), lots)) {
-            policy.introduce(node, Sites.roundTripMillis(home, node));
-        }
+                : gateways.firstNode(drawnNode, nowMillis());
     }
 
     int open() {
@@ -131,7 +112,7 @@ final class Errands {
     private FailoverPolicy newPolicy(long account) {
         var policy = new FailoverPolicy(stage.nodes(), random.nextInt());
         if (stage.hasDevice(account, timers.seconds())) {
-            introduceNodes(policy, stage.cast().homeOf((int) account), random);
+            LibraryFailover.introduceNodes(policy, stage.cast().homeOf((int) account), random);
         }
         return policy;
     }

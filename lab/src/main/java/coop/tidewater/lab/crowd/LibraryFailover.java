@@ -1,10 +1,14 @@
 package coop.tidewater.lab.crowd;
 
 import coop.tidewater.client.failover.Failover;
+import coop.tidewater.client.failover.FailoverPolicy;
 import coop.tidewater.client.transport.FirstCopy;
+import coop.tidewater.lab.wan.Sites;
+import coop.tidewater.lab.workload.Shuffles;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.random.RandomGenerator;
 
 /** The client libraries' own policy code, on the run's clock. */
 final class LibraryFailover implements Pursuit {
@@ -26,6 +30,13 @@ final class LibraryFailover implements Pursuit {
 
     LibraryFailover(Failover failover) {
         this.failover = failover;
+    }
+
+    /** As if it had drawn a few nodes and measured them, from the site of that one. */
+    static void introduceNodes(FailoverPolicy policy, int home, RandomGenerator lots) {
+        for (int node : Shuffles.distinct(FailoverPolicy.NODES_DRAWN, policy.nodeCount(), lots)) {
+            policy.introduce(node, Sites.roundTripMillis(home, node));
+        }
     }
 
     static long millis(double seconds) {

@@ -5,6 +5,7 @@ import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.client.transport.Visit;
 import coop.tidewater.lab.crowd.KeptConnections;
+import coop.tidewater.lab.workload.Traffic;
 import coop.tidewater.protocol.api.Pass;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
@@ -31,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
@@ -38,10 +40,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connections of the devices on one thread. HTTP/1.1 carries one request at a time, so a device whose connections to a node
- * are all busy opens another.
+ * are all busy opens another, unless the workload has visits.
  */
 final class DevicePool {
     private static final int MAX_CHUNK_BYTES = 1 << 20;
+    private static final int SWEEP_MILLIS = 100;
     private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
     /** Devices' addresses are 127.128.0.0 and up. */
     private static final int FIRST_ADDRESS = 0x7f80_0000;
@@ -55,6 +58,12 @@ final class DevicePool {
     private final Verifier verifier;
     private final Optional<IntFunction<SigningKey>> keys;
     private final int maxSockets;
+    private final double keptSeconds;
+    private final boolean takesTurns;
+
+    /** Where requests take turns, the last in each line. */
+    private final Map<Destination, CompletableFuture<?>> lastInLine = new HashMap<>();
+
     private final Map<Destination, Deque<DeviceConnection>> idleByDestination = new HashMap<>();
     private final SequencedMap<DeviceConnection, Destination> longestIdleFirst = new LinkedHashMap<>();
     private final LongAdder opened = new LongAdder();
@@ -71,13 +80,20 @@ final class DevicePool {
     private final LongAdder reopened = new LongAdder();
 
     DevicePool(
-            EventLoop loop, SslContext tls, Verifier verifier, Optional<IntFunction<SigningKey>> keys, int maxSockets) {
+            EventLoop loop,
+            SslContext tls,
+            Verifier verifier,
+            Optional<IntFunction<SigningKey>> keys,
+            Traffic traffic,
+            int maxSockets) {
+        keptSeconds = traffic.keptSeconds();
+        takesTurns = traffic.visits().isPresent();
         this.keys = keys;
         this.loop = loop;
         this.tls = tls;
         this.verifier = verifier;
         this.maxSockets = maxSockets;
-        var _ = loop.scheduleWithFixedDelay(this::closeUnused, 1, 1, TimeUnit.SECONDS);
+        var _ = loop.scheduleWithFixedDelay(this::closeUnused, 0, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     long opened() {
@@ -95,18 +111,40 @@ final class DevicePool {
     /** From any thread. */
     void send(DeviceRequest request) {
         loop.execute(() -> {
-            Deque<DeviceConnection> idle = idleByDestination.get(destinationOf(request));
-            if (idle == null) {
-                if (closedEarly.remove(destinationOf(request)) != null) {
-                    reopened.increment();
-                }
-                reconnect(request);
+            if (takesTurns) {
+                enterLine(request);
             } else {
-                DeviceConnection kept = idle.getLast();
-                forget(kept);
-                after(request, 0.5, () -> kept.send(request));
+                dispatch(request);
             }
         });
+    }
+
+    private void enterLine(DeviceRequest request) {
+        Destination destination = destinationOf(request);
+        var over = request.response().handle((_, _) -> null);
+        CompletableFuture<?> before = lastInLine.put(destination, over);
+        var _ = over.thenRun(() -> lastInLine.remove(destination, over));
+        if (before == null) {
+            dispatch(request);
+        } else {
+            var _ = before.thenRunAsync(() -> dispatch(request), loop);
+        }
+    }
+
+    private void dispatch(DeviceRequest request) {
+        Deque<DeviceConnection> idle = idleByDestination.get(destinationOf(request));
+        if (takesTurns && request.aborted().isDone()) {
+            request.response().cancel(false);
+        } else if (idle == null) {
+            if (closedEarly.remove(destinationOf(request)) != null) {
+                reopened.increment();
+            }
+            reconnect(request);
+        } else {
+            DeviceConnection kept = idle.getLast();
+            forget(kept);
+            after(request, 0.5, () -> kept.send(request));
+        }
     }
 
     /** The trips of both handshakes and of the request are waited out first, and the real handshake then takes what it takes. */
@@ -141,7 +179,7 @@ final class DevicePool {
         }
         if (sockets >= maxSockets) {
             var oldest = longestIdleFirst.firstEntry();
-            double leftSeconds = KeptConnections.KEPT_SECONDS - oldest.getKey().idleSeconds();
+            double leftSeconds = keptSeconds - oldest.getKey().idleSeconds();
             closedEarly.putLast(oldest.getValue(), System.nanoTime() + (long) (leftSeconds * 1e9));
             closeLongestIdle();
         }
@@ -209,12 +247,11 @@ final class DevicePool {
             closedEarly.pollFirstEntry();
         }
         while (!passes.isEmpty()
-                && (expiryMillis() - passes.firstEntry().getValue().expiryMillis()) / 1e3
-                        > KeptConnections.KEPT_SECONDS) {
+                && (expiryMillis() - passes.firstEntry().getValue().expiryMillis()) / 1e3 > keptSeconds) {
             passes.pollFirstEntry();
         }
         while (!longestIdleFirst.isEmpty()
-                && longestIdleFirst.firstEntry().getKey().idleSeconds() > KeptConnections.KEPT_SECONDS) {
+                && longestIdleFirst.firstEntry().getKey().idleSeconds() > keptSeconds) {
             closeLongestIdle();
         }
     }

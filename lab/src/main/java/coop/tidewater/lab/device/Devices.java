@@ -2,6 +2,7 @@ package coop.tidewater.lab.device;
 
 import coop.tidewater.client.Verifier;
 import coop.tidewater.lab.crowd.Tally;
+import coop.tidewater.lab.workload.Traffic;
 import coop.tidewater.protocol.crypto.SigningKey;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -24,13 +25,13 @@ public final class Devices implements AutoCloseable {
     private final boolean signForVisits;
 
     /** @param keys the members', if each device is to sign for its visit */
-    public Devices(Verifier verifier, Optional<IntFunction<SigningKey>> keys, int sockets) {
+    public Devices(Verifier verifier, Optional<IntFunction<SigningKey>> keys, Traffic traffic, int sockets) {
         int count = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
         threads = new MultiThreadIoEventLoopGroup(
                 count, new DefaultThreadFactory("device", true), NioIoHandler.newFactory());
         signForVisits = keys.isPresent();
         SslContext tls = BenchTls.nativeContext();
-        pools = Stream.generate(() -> new DevicePool(threads.next(), tls, verifier, keys, sockets / count))
+        pools = Stream.generate(() -> new DevicePool(threads.next(), tls, verifier, keys, traffic, sockets / count))
                 .limit(count)
                 .toList();
     }

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -13,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.UserDefinedFileAttributeView;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -22,7 +19,6 @@ import java.util.TreeMap;
  * that unsynced creations, renamings and deletions are undone. It does not undo writes in place: a node only ever appends.
  */
 public final class VolatileDisk {
-    private static final String SHIM_SOURCE = "note-syncs.c";
     private static final String SYNCED = "synced";
     private static final String LISTING = "listing";
 
@@ -59,18 +55,8 @@ public final class VolatileDisk {
 
     /** Compiles the library that notes syncs into that folder, or says why this machine cannot emulate a power loss. */
     public static Path buildShim(Path folder) throws IOException, InterruptedException {
-        Path shim = folder.resolve("note-syncs.so").toAbsolutePath();
-        try (InputStream source = Objects.requireNonNull(VolatileDisk.class.getResourceAsStream(SHIM_SOURCE))) {
-            Process compiler = new ProcessBuilder("cc", "-shared", "-fPIC", "-O1", "-o", shim.toString(), "-xc", "-")
-                    .redirectErrorStream(true)
-                    .start();
-            try (OutputStream input = compiler.getOutputStream()) {
-                source.transferTo(input);
-            }
-            String complaints = new String(compiler.getInputStream().readAllBytes(), UTF_8);
-            if (compiler.waitFor() != 0) {
-                throw new IOException(complaints.strip());
-            }
+        try {
+            Path shim = Shims.build("note-syncs", folder);
             note(shim, SYNCED, "0");
             return shim;
         } catch (IOException impossible) {

@@ -28,7 +28,7 @@ final class DeviceNodes implements NodeApi {
     private final Devices devices;
     private final Stage stage;
     private final Loop loop;
-    private final KeptConnections modelled = new KeptConnections();
+    private final KeptConnections modelled;
     private final Set<Hash> withPlayedNodes = new HashSet<>();
     private long sent;
     private long sentToPlayed;
@@ -39,6 +39,7 @@ final class DeviceNodes implements NodeApi {
         this.loop = shared.loop();
         this.devices = devices;
         this.stage = stage;
+        modelled = new KeptConnections(stage.workload().traffic().keptSeconds());
     }
 
     @Override

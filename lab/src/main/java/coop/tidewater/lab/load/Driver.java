@@ -2,6 +2,7 @@ package coop.tidewater.lab.load;
 
 import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.check.Findings;
+import coop.tidewater.lab.crowd.Gateways;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Stage;
 import coop.tidewater.lab.crowd.Tally;
@@ -73,6 +74,7 @@ public final class Driver implements AutoCloseable {
         // Open requests get half of the heap.
         int mostOpen = (int) (Runtime.getRuntime().maxMemory() / 2 / OPEN_REQUEST_BYTES / lanes.count());
         var lines = new Progress(lanes.count(), progress);
+        var gateways = new Gateways(stage.nodes());
         var running = new CountDownLatch(lanes.count());
         ExecutorService threads = Executors.newThreadPerTaskExecutor(
                 Thread.ofPlatform().name("lane-", 0).daemon().factory());
@@ -86,6 +88,7 @@ public final class Driver implements AutoCloseable {
                             new SocketNodes(connections.get(lanes.connectionSetOf(index)), new Loop(clock, signers)),
                             devices,
                             histories.get(index),
+                            gateways,
                             mostOpen);
                     lane.probeAfter(faults, onServed);
                     return lane.run(lines, running);

@@ -2,6 +2,7 @@ package coop.tidewater.lab.load;
 
 import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.crowd.Clients;
+import coop.tidewater.lab.crowd.Gateways;
 import coop.tidewater.lab.crowd.NodeApi;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Probe;
@@ -42,13 +43,14 @@ final class Lane {
             SocketNodes shared,
             Optional<Devices> devices,
             ClientHistory history,
+            Gateways gateways,
             int mostOpen) {
         this.stage = stage;
         this.script = script;
         loop = shared.loop();
         withDevices = devices.map(own -> new DeviceNodes(shared, own, stage));
         NodeApi nodes = withDevices.isPresent() ? withDevices.get() : shared;
-        clients = new Clients(stage, loop, nodes, history, mostOpen);
+        clients = new Clients(stage, loop, nodes, history, gateways, mostOpen);
     }
 
     /** @param onServed told of each of this lane's nodes as it serves again after a fault */

@@ -1,6 +1,5 @@
 package coop.tidewater.lab.load;
 
-import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.crowd.Share;
 import coop.tidewater.lab.crowd.Stage;
 import coop.tidewater.lab.workload.Workload;
@@ -25,7 +24,7 @@ public record Lanes(Share share, int homes, int slices, int connectionSets) {
     private static final int MOST_HOMES = 4;
     private static final int MOST_SLICES = 3;
 
-    public static Lanes of(Workload workload, int nodes, Share share, ClientKind client, int cores) {
+    public static Lanes of(Workload workload, int nodes, Share share, int cores) {
         double weight = (workload.hasDevices() ? COST_OF_A_DEVICE : 1.0) / share.count();
         double actions = weight * workload.phases().get(workload.peakPhase()).rate();
         double requests = weight
@@ -36,11 +35,8 @@ public record Lanes(Share share, int homes, int slices, int connectionSets) {
                         .orElseThrow();
         boolean isHeavy = actions > ACTIONS_OF_A_CONNECTION_SET;
         int homes = isHeavy || requests > REQUESTS_OF_A_LANE ? Math.clamp(nodes / share.count(), 1, MOST_HOMES) : 1;
-        // A gateway that runs the library decides for all of its members at once, so it is not split.
-        boolean hasGateways = client == ClientKind.LIBRARY
-                && workload.phases().stream().anyMatch(phase -> phase.traffic().devices() < 1);
         long wanted = Math.min((long) Math.ceil(requests / REQUESTS_OF_A_LANE / homes), cores * 3L / 4 / homes);
-        int slices = hasGateways ? 1 : Math.clamp(wanted, 1, MOST_SLICES);
+        int slices = Math.clamp(wanted, 1, MOST_SLICES);
         return new Lanes(share, homes, slices, isHeavy && share.count() == 1 ? homes : 1);
     }
 

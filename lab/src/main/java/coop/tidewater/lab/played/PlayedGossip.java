@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What the played nodes say to the real one, and how they share out their clients' actions. For the graph's thread. */
@@ -17,15 +18,22 @@ final class PlayedGossip {
     /** The real node declines at once or never, so only the newest batches need to be remembered. */
     private static final int REMEMBERED_BATCHES = 1024;
 
+    /** A node that has made no event for so long is offered nothing, and what it was offered this long before is taken for lost. */
+    private static final long SILENCE_MILLIS = 1_000;
+
+    private record Offer(List<Item> items, long sentMillis) {}
+
     private final List<PlayedNode> nodes;
     private final PlayedGraph graph;
     private final Ledger ledger;
+    private final Executor donor;
     private final SplittableRandom random;
-    private final Map<Long, Message.ForwardBatch> offered = new HashMap<>();
+    private final Map<Long, Offer> offered = new HashMap<>();
     private final AtomicLong blocksServed = new AtomicLong();
     private long batchNumber;
 
-    PlayedGossip(List<PlayedNode> nodes, PlayedGraph graph, Ledger ledger, SplittableRandom random) {
+    PlayedGossip(List<PlayedNode> nodes, PlayedGraph graph, Ledger ledger, Executor donor, SplittableRandom random) {
+        this.donor = donor;
         this.nodes = nodes;
         this.graph = graph;
         this.ledger = ledger;
@@ -41,9 +49,9 @@ final class PlayedGossip {
     void spread(List<Item> actions) {
         for (int from = 0; from < actions.size(); from += BATCH_ITEMS) {
             List<Item> items = actions.subList(from, Math.min(actions.size(), from + BATCH_ITEMS));
-            if (random.nextInt(nodes.size() + 1) == 0) {
+            if (random.nextInt(nodes.size() + 1) == 0 && !isRealNodeSilent()) {
                 var batch = new Message.ForwardBatch(++batchNumber, List.copyOf(items), false);
-                offered.put(batch.number(), batch);
+                offered.put(batch.number(), new Offer(batch.items(), PlayedGraph.nowMillis()));
                 offered.remove(batch.number() - REMEMBERED_BATCHES);
                 anyNode().send(batch);
             } else {
@@ -59,16 +67,30 @@ final class PlayedGossip {
             case CompactEvent compact -> graph.receive(node, compact);
             case Message.ForwardBatch batch -> batch.items().forEach(node::carry);
             case Message.Declined(long number) -> {
-                Message.ForwardBatch batch = offered.remove(number);
-                if (batch != null) {
-                    batch.items().forEach(node::carry);
+                Offer offer = offered.remove(number);
+                if (offer != null) {
+                    offer.items().forEach(node::carry);
                 }
             }
             case Message.Pull pull -> pull.wants().forEach(want -> graph.serve(node, want));
             case Message.Status status -> node.send(new Message.Echo(status.token()));
-            case Message.Request request -> serve(node, request);
+            case Message.Request request -> donor.execute(() -> serve(node, request));
             default -> {}
         }
+    }
+
+    /** Some may then be carried twice, as among real nodes. */
+    void takeBackOffers() {
+        if (isRealNodeSilent()) {
+            offered.values().stream()
+                    .filter(offer -> offer.sentMillis() > graph.realNodeHeardMillis() - SILENCE_MILLIS)
+                    .forEach(offer -> offer.items().forEach(anyNode()::carry));
+            offered.clear();
+        }
+    }
+
+    private boolean isRealNodeSilent() {
+        return PlayedGraph.nowMillis() > graph.realNodeHeardMillis() + SILENCE_MILLIS;
     }
 
     void sendAnyStatus() {

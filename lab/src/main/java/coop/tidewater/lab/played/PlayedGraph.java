@@ -18,6 +18,7 @@ import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.KeyOmission;
+import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.Vouch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +27,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -59,6 +62,10 @@ final class PlayedGraph {
     private final long roundMillis;
 
     private volatile long realHeight = -1;
+    /** The real node's events that lack a parent, by slot. */
+    private final NavigableMap<Long, Event> waiting = new TreeMap<>();
+
+    private long pulledSlot = -1;
     private long begunRound = -1;
     private long begunMillis = Long.MIN_VALUE / 2;
 
@@ -159,12 +166,41 @@ final class PlayedGraph {
                 .map(ticket -> ticket.signed().join());
     }
 
-    /** Every played node is sent each of the real node's events, and the first to get it enters it for all. */
+    /**
+     * Every played node is sent each of the real node's events, and the first to get it enters it for all. After a fault some never
+     * came, and others name parents that are pruned: those are asked for whole.
+     */
     void receive(PlayedNode node, CompactEvent compact) {
-        if (compact.ref().round() >= graph.floor() && graph.find(compact.ref()) == null) {
-            compact.completedFrom(graph)
-                    .ifPresent(event -> add(event, nowMillis() - journeyMillis(PlayedNodes.REAL_NODE, node.id)));
+        EventRef ref = compact.ref();
+        if (ref.round() < graph.floor() || graph.find(ref) != null || waiting.containsKey(ref.packedSlot())) {
+            return;
         }
+        Optional<Event> whole = Optional.ofNullable(compact.wholeEvent()).or(() -> compact.completedFrom(graph));
+        if (whole.isEmpty()) {
+            if (ref.packedSlot() > pulledSlot) {
+                pulledSlot = ref.packedSlot();
+                pull(node, ref);
+            }
+            return;
+        }
+        waiting.put(ref.packedSlot(), whole.get());
+        waiting.values().removeIf(event -> event.round() < graph.floor());
+        while (!waiting.isEmpty()) {
+            Event oldest = waiting.firstEntry().getValue();
+            Optional<EventRef> missing = oldest.parents().stream()
+                    .filter(parent -> parent.round() >= graph.floor() && graph.find(parent) == null)
+                    .findFirst();
+            if (missing.isPresent()) {
+                pull(node, missing.get());
+                return;
+            }
+            waiting.pollFirstEntry();
+            add(oldest, nowMillis() - journeyMillis(PlayedNodes.REAL_NODE, node.id));
+        }
+    }
+
+    private void pull(PlayedNode node, EventRef ref) {
+        node.send(new Message.Pull(roster.epoch(), List.of(EventRequest.exactly(ref))));
     }
 
     void serve(PlayedNode node, EventRequest want) {
@@ -181,6 +217,12 @@ final class PlayedGraph {
 
     void certifiedThrough(long round) {
         graph.certifiedThrough(round);
+    }
+
+    /** When it made the newest of its events that have come. */
+    long realNodeHeardMillis() {
+        Made newest = recent.get(PlayedNodes.REAL_NODE).peekFirst();
+        return newest == null ? Long.MIN_VALUE / 2 : newest.madeMillis();
     }
 
     long highestRound() {
@@ -212,7 +254,7 @@ final class PlayedGraph {
         return wide ? UPLOAD_MILLIS + Sites.roundTripMillis(from, to) / 2 : 0;
     }
 
-    private static long nowMillis() {
+    static long nowMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.played;
 
+import coop.tidewater.lab.workload.Fault;
+import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.node.api.ApiServer;
@@ -80,11 +82,12 @@ public final class PlayedNodes implements AutoCloseable {
         gossipThread = new Worker("played-gossip", onCrash);
         var applier = new Worker("played-applier", onCrash);
         var signer = new Worker("played-signer", onCrash);
-        workers = List.of(gossipThread, signer, applier);
+        var donor = new Worker("played-donor", onCrash);
+        workers = List.of(gossipThread, donor, signer, applier);
 
         var chain = new PlayedChain(ledger, nodes, wide, applier, signer, this::certified);
         graph = new PlayedGraph(genesis.hash(), roster, wide, ledger::keys, chain::ordered);
-        gossip = new PlayedGossip(nodes, graph, ledger, random);
+        gossip = new PlayedGossip(nodes, graph, ledger, donor, random);
         for (NodeConfig config : configs) {
             NodeKeys keys = NodeKeys.read(config.keyFile());
             var pair = new Roster(roster.epoch(), List.of(roster.seat(REAL_NODE), roster.seat(config.id())));
@@ -96,6 +99,12 @@ public final class PlayedNodes implements AutoCloseable {
         while (doors.size() < DOORS) {
             doors.add(ApiServer.start(anyPort, ledger, new Doorkeeper(), checkers, new PrometheusRegistry()));
         }
+    }
+
+    public static boolean canPlayBeside(FaultPlan.Strike strike) {
+        return strike.nodes().equals(List.of(REAL_NODE))
+                && !strike.fault().lies()
+                && !(strike.fault().effect() instanceof Fault.Leave);
     }
 
     /** They call the real node, and begin to make events once it has answered them all. */
@@ -120,6 +129,7 @@ public final class PlayedNodes implements AutoCloseable {
         if (isNew && linked.cardinality() == nodes.size()) {
             gossipThread.repeat(0, Tuning.LOOK_MILLIS, () -> nodes.forEach(graph::author));
             gossipThread.repeat(STATUS_MILLIS, STATUS_MILLIS, gossip::sendAnyStatus);
+            gossipThread.repeat(STATUS_MILLIS, STATUS_MILLIS, gossip::takeBackOffers);
         }
     }
 

@@ -11,8 +11,6 @@ import java.util.function.Consumer;
  * one for TLS, which the node works for.
  */
 final class DeviceConnections {
-    private static final long KEPT_MICROS = Micros.ofSeconds(60);
-
     private record Ends(long member, int node) {}
 
     /** One device's connections to one life of a node. A later life has neither them nor the session. */
@@ -30,7 +28,7 @@ final class DeviceConnections {
 
         /** Sends on an idle connection or a new one, or else tells the client that there is none to be had. */
         void ask(SimulatedApi.Client client, Consumer<SimulatedApi> request) {
-            if (actor.nowMicros() - lastUseMicros > KEPT_MICROS) {
+            if (actor.nowMicros() - lastUseMicros > keptMicros) {
                 idleConnections = 0;
             }
             if (idleConnections > 0) {
@@ -57,10 +55,12 @@ final class DeviceConnections {
     }
 
     private final Actor actor;
+    private final long keptMicros;
     private final Map<Ends, Pool> pools = new HashMap<>();
     private long opened;
 
-    DeviceConnections(Actor actor) {
+    DeviceConnections(Actor actor, double keptSeconds) {
+        keptMicros = Micros.ofSeconds(keptSeconds);
         this.actor = actor;
     }
 

@@ -63,22 +63,28 @@ final class LogThread {
         processor.spend(
                 writing.size() * Costs.LOG_APPEND,
                 false,
-                () -> processor.later(costs.syncMicros(machine.random()) + processor.drawWakeUpMicros(1), () -> {
-                    List<NodeLog.Admitted> events = writing.stream()
-                            .filter(NodeLog.Admitted.class::isInstance)
-                            .map(NodeLog.Admitted.class::cast)
-                            .toList();
-                    events.stream().filter(NodeLog.Admitted::isOwn).forEach(own -> machine.requireNew(own.event()));
-                    machine.log().write(writing);
-                    machine.recordLastSigned();
-                    machine.sendMonitor().synced(events.size());
-                    writing = List.of();
-                    isSyncing = false;
-                    if (wantedMark > mark) {
-                        beginSync();
-                    }
-                    synced.accept(mark);
-                }));
+                () -> processor.later(
+                        costs.syncMicros(machine.random())
+                                + machine.limits().syncDelayMicros()
+                                + processor.drawWakeUpMicros(1),
+                        () -> {
+                            List<NodeLog.Admitted> events = writing.stream()
+                                    .filter(NodeLog.Admitted.class::isInstance)
+                                    .map(NodeLog.Admitted.class::cast)
+                                    .toList();
+                            events.stream()
+                                    .filter(NodeLog.Admitted::isOwn)
+                                    .forEach(own -> machine.requireNew(own.event()));
+                            machine.log().write(writing);
+                            machine.recordLastSigned();
+                            machine.sendMonitor().synced(events.size());
+                            writing = List.of();
+                            isSyncing = false;
+                            if (wantedMark > mark) {
+                                beginSync();
+                            }
+                            synced.accept(mark);
+                        }));
     }
 
     void interrupt() {

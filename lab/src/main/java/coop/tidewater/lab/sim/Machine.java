@@ -40,6 +40,7 @@ final class Machine implements Clock {
             @Nullable Event lastSigned) {}
 
     private final World world;
+    private final HostLimits limits = new HostLimits();
     private final int id;
     private final Actor actor;
     private final SplittableRandom random;
@@ -327,6 +328,10 @@ final class Machine implements Clock {
 
     void thaw() {
         actor.setFrozen(--reasonsToBeFrozen > 0);
+    }
+
+    HostLimits limits() {
+        return limits;
     }
 
     void turnClock(long millis) {

@@ -5,6 +5,7 @@ import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.liar.Tricks;
 import coop.tidewater.lab.liar.Twist;
 import coop.tidewater.lab.liar.VoteSplitter;
+import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.net.Conditions;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Fault;
@@ -40,6 +41,8 @@ interface SimFault {
                         false);
             case Fault.Slow(double delayMillis, double loss, double megabits) ->
                 new PoorLink(nodes, new Conditions(Micros.ofMillis(delayMillis), loss, megabits, megabits));
+            case Fault.Throttle(double cores) -> new Throttle(nodes, cores);
+            case Fault.SlowDisk(double syncMillis) -> new SlowDisk(nodes, Micros.ofMillis(syncMillis));
             case Fault.Clock(double offsetSeconds) -> new WrongClock(nodes, Math.round(offsetSeconds * 1000));
             case Fault.Lie lie -> Lie.of(lie, nodes);
         };
@@ -235,6 +238,30 @@ interface SimFault {
             world.machines()
                     .forEach(machine ->
                             machine.port().setConditions(world.plan().topology().access()));
+        }
+    }
+
+    record Throttle(List<Integer> nodes, double cores) implements SimFault {
+        @Override
+        public void begin(World world) {
+            world.machines(nodes).forEach(machine -> machine.limits().setCores(cores));
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(nodes).forEach(machine -> machine.limits().setCores(Processor.CORES));
+        }
+    }
+
+    record SlowDisk(List<Integer> nodes, long syncMicros) implements SimFault {
+        @Override
+        public void begin(World world) {
+            world.machines(nodes).forEach(machine -> machine.limits().delaySyncs(syncMicros));
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(nodes).forEach(machine -> machine.limits().delaySyncs(0));
         }
     }
 

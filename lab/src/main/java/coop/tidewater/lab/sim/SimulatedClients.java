@@ -66,7 +66,7 @@ final class SimulatedClients implements Timers, NodeApi {
         this.actor = actor;
         Hash network = world.genesis().hash();
         var variation = new Variation(plan.client(), plan.seed(), plan.watchedNode(), plan.watchedShare());
-        devices = new DeviceConnections(actor);
+        devices = new DeviceConnections(actor, plan.workload().traffic().keptSeconds());
         stage = new Stage(
                 world.cast(),
                 new PlannedHealth(plan),

@@ -32,6 +32,12 @@ public record Fault(double atSeconds, double forSeconds, Effect effect, BigDecim
 
     public record Slow(double delayMillis, double loss, double megabitsPerSecond) implements Effect {}
 
+    /** The process gets no more processor time than so many cores have. */
+    public record Throttle(double cores) implements Effect {}
+
+    /** Each sync takes so much longer. */
+    public record SlowDisk(double syncMillis) implements Effect {}
+
     public record Clock(double offsetSeconds) implements Effect {}
 
     public record Fork(int branches) implements Lie {}
@@ -49,6 +55,17 @@ public record Fault(double atSeconds, double forSeconds, Effect effect, BigDecim
 
     public boolean isInForce(double seconds) {
         return atSeconds <= seconds && seconds < endSeconds();
+    }
+
+    /** Whether the two are the processor and the disk of the same slow hosts. */
+    boolean sharesHostsWith(Fault other) {
+        boolean areOneOfEach = (effect instanceof Throttle && other.effect instanceof SlowDisk)
+                || (effect instanceof SlowDisk && other.effect instanceof Throttle);
+        return areOneOfEach
+                && atSeconds == other.atSeconds
+                && forSeconds == other.forSeconds
+                && share.compareTo(other.share) == 0
+                && pick == other.pick;
     }
 
     public boolean lies() {
@@ -74,6 +91,8 @@ public record Fault(double atSeconds, double forSeconds, Effect effect, BigDecim
             case Leave _ -> "leave";
             case Partition _ -> "partition";
             case Slow _ -> "slow";
+            case Throttle _ -> "throttle";
+            case SlowDisk _ -> "slow_disk";
             case Clock _ -> "clock";
             case Fork _ -> "fork";
             case ForkBomb _ -> "fork_bomb";

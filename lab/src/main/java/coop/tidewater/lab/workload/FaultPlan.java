@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -37,8 +38,17 @@ public record FaultPlan(List<Strike> strikes) implements NodeHealth {
                 .boxed()
                 .sorted(Comparator.comparingDouble(index -> faults.get(index).atSeconds()))
                 .forEachOrdered(index -> {
-                    strikes[index] = strike(faults.get(index), earlier, population, random);
-                    earlier.add(strikes[index]);
+                    Fault fault = faults.get(index);
+                    Optional<Strike> twin = earlier.stream()
+                            .filter(other -> other.fault().sharesHostsWith(fault))
+                            .findFirst();
+                    if (twin.isPresent()) {
+                        strikes[index] =
+                                new Strike(fault, twin.get().nodes(), twin.get().wanted());
+                    } else {
+                        strikes[index] = strike(fault, earlier, population, random);
+                        earlier.add(strikes[index]);
+                    }
                 });
         return new FaultPlan(List.of(strikes));
     }

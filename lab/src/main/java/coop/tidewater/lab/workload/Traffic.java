@@ -1,6 +1,7 @@
 package coop.tidewater.lab.workload;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** What clients do during one phase. Every {@link Kind} has an entry in {@code mix}. {@code devices} is the share of members who use a device of their own. */
@@ -15,7 +16,10 @@ public record Traffic(
         double confirm,
         Retry retry,
         double devices,
-        Hostile hostile) {
+        Hostile hostile,
+        Optional<Visits> visits) {
+
+    private static final double KEPT_SECONDS = 60;
 
     public enum Kind {
         TRANSFER,
@@ -45,12 +49,31 @@ public record Traffic(
     /** For each item, the probability that an ordinary action triggers one. */
     public record Hostile(double resubmit, double badSignature, double replay, double doubleSpend, double roleRace) {}
 
+    /** Requests come so many at a time from one member, to one node. A device makes them in turn on one connection, and then hangs up. */
+    public record Visits(int requests, double gapSeconds) {}
+
+    /** How long a device keeps a connection that it does not use. */
+    public double keptSeconds() {
+        return visits.map(each -> 2 * each.gapSeconds()).orElse(KEPT_SECONDS);
+    }
+
     public double share(Kind kind) {
         return mix.getOrDefault(kind, 0.0);
     }
 
     Traffic withSenders(int count) {
         return new Traffic(
-                mix, zipf, count, postBytes, homeShare, readsPerAction, oldReads, confirm, retry, devices, hostile);
+                mix,
+                zipf,
+                count,
+                postBytes,
+                homeShare,
+                readsPerAction,
+                oldReads,
+                confirm,
+                retry,
+                devices,
+                hostile,
+                visits);
     }
 }

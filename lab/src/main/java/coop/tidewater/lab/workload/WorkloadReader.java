@@ -6,12 +6,14 @@ import coop.tidewater.lab.workload.Traffic.Kind;
 import coop.tidewater.lab.workload.Traffic.PostBytes;
 import coop.tidewater.lab.workload.Traffic.Retry;
 import coop.tidewater.lab.workload.Traffic.Skews;
+import coop.tidewater.lab.workload.Traffic.Visits;
 import coop.tidewater.lab.workload.Workload.Batch;
 import coop.tidewater.lab.workload.Workload.Phase;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -61,7 +63,7 @@ final class WorkloadReader {
     }
 
     private static Traffic traffic(Fields phase, Fields top) {
-        return new Traffic(
+        var traffic = new Traffic(
                 holder("mix", phase, top).object("mix", WorkloadReader::mix),
                 holder("zipf", phase, top).object("zipf", WorkloadReader::skews),
                 holder("senders", phase, top).count("senders"),
@@ -72,7 +74,15 @@ final class WorkloadReader {
                 holder("confirm", phase, top).probability("confirm"),
                 holder("retry", phase, top).object("retry", WorkloadReader::retry),
                 holder("devices", phase, top).probabilityOrZero("devices"),
-                holder("hostile", phase, top).object("hostile", WorkloadReader::hostile));
+                holder("hostile", phase, top).object("hostile", WorkloadReader::hostile),
+                top.has("visits") ? Optional.of(top.object("visits", WorkloadReader::visits)) : Optional.empty());
+        holder("reads_per_action", phase, top)
+                .require(
+                        traffic.readsPerAction() + 1
+                                >= traffic.visits().map(Visits::requests).orElse(1),
+                        "reads_per_action",
+                        "must be at least visits.requests - 1, since a visit has at most one action");
+        return traffic;
     }
 
     /** A phase's override replaces the whole field. */
@@ -105,6 +115,10 @@ final class WorkloadReader {
 
     private static Retry retry(Fields fields) {
         return new Retry(fields.positive("after"), fields.count("fanout"), fields.positive("give_up"));
+    }
+
+    private static Visits visits(Fields fields) {
+        return new Visits(fields.count("requests"), fields.positive("gap"));
     }
 
     private static Hostile hostile(Fields fields) {
@@ -159,6 +173,8 @@ final class WorkloadReader {
             case "partition" -> new Fault.Partition();
             case "slow" ->
                 new Fault.Slow(fields.atLeastZero("delay_ms"), fields.probability("loss"), fields.positive("mbit"));
+            case "throttle" -> new Fault.Throttle(fields.positive("cores"));
+            case "slow_disk" -> new Fault.SlowDisk(fields.positive("sync_ms"));
             case "clock" -> new Fault.Clock(fields.number("offset_s"));
             case "fork" -> new Fault.Fork(fields.count("branches"));
             case "fork_bomb" -> new Fault.ForkBomb();

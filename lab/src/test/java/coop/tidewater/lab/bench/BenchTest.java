@@ -71,6 +71,32 @@ class BenchTest {
         assertThat(report.at("/options/played").asString()).contains("all but node 0");
     }
 
+    /** Its burst of 5 ms has the runner use several lanes. */
+    @Test
+    void oneRealNodeComesBackFromEachFaultWithTheHelpOfPlayedOnes(@TempDir Path folder) throws IOException {
+        var run = BenchRun.succeeds(
+                folder, "src/test/resources/one-real-node.json", "--nodes=7", "--real-nodes=1", "--dir=" + folder);
+
+        assertThat(run.output().strip()).endsWith("every promise kept");
+        assertThat(run.report().get("faults"))
+                .hasSize(5)
+                .allMatch(fault -> Double.isFinite(fault.get("seconds_to_serve").asDouble()))
+                .allMatch(fault -> Double.isFinite(fault.get("seconds_to_vote").asDouble()));
+        assertThat(run.report().at("/options/blocks_that_the_real_node_fetched").asLong())
+                .isPositive();
+    }
+
+    @Test
+    void aFaultOfAPlayedNodeIsRefused() {
+        BenchCommand command = CommandLine.populateCommand(
+                new BenchCommand(),
+                "../workloads/crashes.json",
+                "--nodes=10",
+                "--member-factor=0.001",
+                "--real-nodes=1");
+        assertThatThrownBy(command::call).hasMessageContaining("must hit node 0 alone");
+    }
+
     @Test
     void whatIsNotSupportedIsRefusedBeforeAnythingStarts() {
         BenchCommand command = CommandLine.populateCommand(

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.SplittableRandom;
@@ -42,6 +43,7 @@ class WorkloadTest {
             "batches": []         | "batches": [{"coops": [1, 301]}] | batches[0].coops must be a range within 1..300
             "batches": []         | "batches": [], "abusers": [{"at": 1, "for": 1, "share": 1, "do": "spam"}] | abusers[0].do must be one of
             "batches": []         | "batches": [], "devices": 2 | devices must be from 0 to 1
+            "batches": []         | "batches": [], "visits": {"requests": 3, "gap": 1} | reads_per_action must be at least
             "batches": []         | "batches": [           | not valid JSON
             """)
     void anErrorNamesItsField(String original, String replacement, String message) throws IOException {
@@ -120,6 +122,14 @@ class WorkloadTest {
         assertEquals(List.of(0), plan("crashes", 4).strikes().get(1).nodes());
         List<Integer> half = plan("split", 16).strikes().get(1).nodes();
         assertEquals(4, half.stream().map(node -> node % 8).distinct().count());
+    }
+
+    @Test
+    void aThrottleAndASlowDiskOfOneTimeAndShareHitTheSameHosts() {
+        List<FaultPlan.Strike> strikes = plan("slow-hosts", 300).strikes();
+        assertEquals(List.of(30, 90, 90), counts("slow-hosts", 300));
+        assertEquals(strikes.get(1).nodes(), strikes.get(2).nodes());
+        assertTrue(Collections.disjoint(strikes.get(0).nodes(), strikes.get(1).nodes()));
     }
 
     private static List<Integer> counts(String name, int nodes) {

@@ -2,6 +2,7 @@ package coop.tidewater.lab.sim.cpu;
 
 import coop.tidewater.lab.sim.time.Actor;
 import coop.tidewater.lab.sim.time.ScheduledTask;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -29,7 +30,8 @@ public final class Processor {
     private final Pauses pauses;
     private Contention contention = Contention.NONE;
     private LongSupplier wakeUpMicros = () -> 0;
-    private double freeCores = CORES;
+    private DoubleSupplier allowedCores = () -> CORES;
+    private double kernelCores;
     private double load;
     private double kernelMicros;
     private boolean isAlive = true;
@@ -62,12 +64,21 @@ public final class Processor {
         }
     }
 
+    /** Its threads share so many cores evenly, where a real quota would stop and start them. */
+    public void holdTo(DoubleSupplier allowedCores) {
+        this.allowedCores = allowedCores;
+    }
+
+    private double cores() {
+        return Math.min(CORES, allowedCores.getAsDouble());
+    }
+
     private void measureLoad() {
         double earlierBusyMicros = busyMicros;
         kernelMicros = 0;
         later(LOAD_PERIOD_MICROS, () -> {
-            freeCores = Math.max(CORES / 2.0, CORES - kernelMicros / LOAD_PERIOD_MICROS);
-            load = Math.min(1, (busyMicros - earlierBusyMicros + kernelMicros) / LOAD_PERIOD_MICROS / CORES);
+            kernelCores = kernelMicros / LOAD_PERIOD_MICROS;
+            load = Math.min(1, (busyMicros - earlierBusyMicros + kernelMicros) / LOAD_PERIOD_MICROS / cores());
             measureLoad();
         });
     }
@@ -109,8 +120,11 @@ public final class Processor {
     /** One thread works for as long as this would take on the reference processor, and then goes on. */
     public void spend(double workMicros, boolean isBackground, Runnable then) {
         count(isBackground, 1);
+        double cores = cores();
+        double freeCores = Math.max(cores / 2, cores - kernelCores);
         double share = isBackground
-                ? Math.clamp((freeCores - foregroundThreads) / backgroundThreads, LEAST_BACKGROUND_SHARE, 1)
+                ? Math.clamp(
+                        (freeCores - foregroundThreads) / backgroundThreads, LEAST_BACKGROUND_SHARE * cores / CORES, 1)
                 : Math.min(1, freeCores / foregroundThreads);
         account(workMicros);
         long endMicros = Math.max(nowMicros(), pauseEndMicros) + (long) Math.ceil(workMicros * slowness / share);

@@ -39,6 +39,16 @@ class ProcessorTest {
     }
 
     @Test
+    void aThrottledMachineSharesWhatItIsAllowed() {
+        var processor = new Processor(actor, 1, NO_PAUSES);
+        processor.holdTo(() -> 0.5);
+        processor.spend(100, false, note("alone"));
+        processor.spend(100, false, note("sharing"));
+
+        assertThat(play()).containsExactly("alone@200", "sharing@400");
+    }
+
+    @Test
     void backgroundThreadsGetTheCoresThatAreLeft() {
         var processor = new Processor(actor, 1, NO_PAUSES);
         for (int thread = 1; thread < Processor.CORES; thread++) {
