@@ -3,7 +3,7 @@ import { Key, Signature, type Signer } from "./crypto.ts";
 import { Setback } from "./setback.ts";
 import { concat, type Decoded, equal, record, text, varint } from "./wire.ts";
 
-/** Whoever overhears a pass, as without TLS, can use it at that node for so long. */
+/** Whoever is given a pass can use it at that node for so long. */
 const PASS_LIFE_MILLIS = 3_600_000n;
 /** Each costs a round trip, and tells the node of one more account that this client has a key to. */
 const MOST_TRIED = 16;

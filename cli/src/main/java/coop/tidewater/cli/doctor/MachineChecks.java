@@ -156,7 +156,10 @@ public record MachineChecks(NodeConfig config) {
 
     public Finding certificate() throws IOException, GeneralSecurityException {
         if (config.tls().isEmpty()) {
-            return Finding.ok("none: clients use plain HTTP, or a proxy of yours");
+            return Finding.ok(
+                    config.privacy().isOpen()
+                            ? "none: clients use plain HTTP, or a proxy of yours"
+                            : "none: members can read their accounts only through a proxy of yours, or from secure-networks");
         }
         var _ = new ApiTls(config.tls().get());
         try (var pem = Files.newInputStream(config.tls().get().certificate())) {

@@ -31,7 +31,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
@@ -46,7 +45,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -152,7 +150,6 @@ public final class Connection extends SimpleChannelInboundHandler<BinaryWebSocke
                                 .addLast(
                                         new HttpClientCodec(),
                                         new HttpObjectAggregator(MAX_HANDSHAKE_BYTES),
-                                        new StreamId(),
                                         new PingsWithinRoom(),
                                         new WebSocketClientProtocolHandler(webSocket),
                                         new WebSocketFrameAggregator(MAX_ANSWER_BYTES),
@@ -160,18 +157,6 @@ public final class Connection extends SimpleChannelInboundHandler<BinaryWebSocke
                     }
                 })
                 .connect(addressOf(endpoint));
-    }
-
-    private final class StreamId extends SimpleChannelInboundHandler<FullHttpResponse> {
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse upgrade) {
-            if (lost == null) {
-                visit.beginStream(Optional.ofNullable(upgrade.headers().get(Pass.STREAM_HEADER))
-                        .filter(hex -> hex.matches("[0-9a-f]{16}"))
-                        .map(HexFormat::fromHexDigitsToLong));
-            }
-            context.fireChannelRead(upgrade.retain());
-        }
     }
 
     /** Each ping is answered, and a node that never reads would have the answers pile up here. */

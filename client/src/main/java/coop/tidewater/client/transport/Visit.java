@@ -16,7 +16,7 @@ import java.util.Set;
 
 /** The passes that a client shows to one node. It signs none until that node has asked for one. Only the node's event loop touches it. */
 public final class Visit {
-    /** Whoever overhears a pass that names no stream, as without TLS, can use it at that node for so long. */
+    /** Whoever is given a pass can use it at that node for so long. */
     public static final Duration PASS_LIFETIME = Duration.ofHours(1);
 
     private static final int MOST_KEPT = 1_024;
@@ -26,24 +26,16 @@ public final class Visit {
             Set.of(Code.NO_PASS, Code.FORBIDDEN, Code.ALREADY_USED, Code.EXPIRED);
 
     private final Hash network;
-    private final String dialled;
+    private final String address;
     private final ReadingKeys keys;
     private final Map<ReadingKeys.Key, Pass> signed = new HashMap<>();
-    private String address;
     private boolean wasAsked;
     private long newestBlockMillis;
 
     public Visit(Hash network, Endpoint node, ReadingKeys keys) {
         this.network = network;
-        this.dialled = node.authority();
-        this.address = dialled;
+        this.address = node.authority();
         this.keys = keys;
-    }
-
-    /** @param id empty if the node has given the new stream none, or a proxy has dropped it */
-    void beginStream(Optional<Long> id) {
-        address = id.map(stream -> Pass.onStream(dialled, stream)).orElse(dialled);
-        signed.clear();
     }
 
     /** The call as it is first to be sent. */

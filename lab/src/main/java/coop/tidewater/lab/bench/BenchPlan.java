@@ -47,7 +47,10 @@ record BenchPlan(Scaling scaling, Cast cast, FaultPlan faults, boolean hasFullQu
                         "trusted-readers",
                         gatewayKey(networkName).publicKey().toString(),
                         "public-addresses",
-                        address)
+                        address,
+                        // A workload without devices has no TLS, on one machine or many.
+                        "secure-networks",
+                        "0.0.0.0/0")
                 : Map.of("reading", "open");
     }
 

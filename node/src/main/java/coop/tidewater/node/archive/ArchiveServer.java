@@ -128,7 +128,8 @@ public final class ArchiveServer implements AutoCloseable {
         try {
             return admits.test(
                     Pass.fromHeader(headers.getFirst("Authorization")),
-                    Entrance.of(exchange.getLocalAddress(), headers::containsKey));
+                    Entrance.of(
+                            exchange.getLocalAddress(), Optional.of(exchange.getRemoteAddress()), headers::getFirst));
         } catch (MalformedException noPass) {
             return false;
         }

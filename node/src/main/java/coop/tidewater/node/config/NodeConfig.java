@@ -11,8 +11,11 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.MalformedException;
 import coop.tidewater.replica.host.ReplayLimit;
+import io.netty.handler.ipfilter.IpFilterRuleType;
+import io.netty.handler.ipfilter.IpSubnetFilterRule;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -158,9 +162,33 @@ public record NodeConfig(
                 settings.optional(
                                 "public-addresses",
                                 all -> Stream.of(all.split("[\\s,]+"))
-                                        .map(address -> Endpoint.parse(address).authority())
+                                        .map(NodeConfig::dialled)
                                         .toList())
-                        .orElse(List.of()));
+                        .orElse(List.of()),
+                settings.optional(
+                                "secure-networks",
+                                all -> Stream.of(all.split("[\\s,]+"))
+                                        .map(NodeConfig::network)
+                                        .reduce(Privacy.LOOPBACK, Predicate::or))
+                        .orElse(Privacy.LOOPBACK));
+    }
+
+    private static Predicate<InetSocketAddress> network(String typed) {
+        String[] parts = typed.split("/", 2);
+        try {
+            InetAddress first = InetAddress.ofLiteral(parts[0]);
+            int bits = parts.length == 2 ? Integer.parseInt(parts[1]) : Byte.SIZE * first.getAddress().length;
+            return new IpSubnetFilterRule(first, bits, IpFilterRuleType.ACCEPT)::matches;
+        } catch (IllegalArgumentException none) {
+            throw new IllegalArgumentException(
+                    typed + " is neither an IP address nor a network such as 10.0.0.0/24", none);
+        }
+    }
+
+    /** One that is said to have no TLS keeps that mark. */
+    private static String dialled(String address) {
+        return (address.startsWith("http://") ? "http://" : "")
+                + Endpoint.parse(address).authority();
     }
 
     private static PublicKey keyCalled(String hex) {

@@ -52,6 +52,7 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -69,6 +70,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that shows each thing only to those whose it is. */
@@ -81,8 +83,10 @@ class PrivateDoorTest {
     private static final long EVE = 4;
     private static final SigningKey KEY = ScriptedNode.KEY;
     private static final SigningKey GATEWAY = SigningKey.generate();
-    private static final Privacy PRIVATE =
-            new Privacy(false, Set.of(GATEWAY.publicKey()), List.of("https://ledger.example.coop"));
+    private static final Privacy PRIVATE = new Privacy(
+            false,
+            Set.of(GATEWAY.publicKey()),
+            List.of("https://ledger.example.coop", "http://ledger.example.coop:8700"));
 
     private final ScriptedNode node = new ScriptedNode();
     private final ApiServer door = node.alsoServe(PRIVATE);
@@ -531,42 +535,78 @@ class PrivateDoorTest {
     }
 
     @Test
-    void aStreamThatWasOverheardAndIsPlayedAgainOpensNothing() throws Exception {
-        try (var tap = new OverhearingProxy()) {
-            Endpoint tapped = Endpoint.plain(tap.address());
-            var behind = node.alsoServe(new Privacy(false, Set.of(), List.of(tapped.authority())))
-                    .address();
-            tap.passOnTo(behind);
-            NodeClient ann = transport.connect(tapped, new Verifier(node.network), new ReadingKeys().add(ANN, KEY));
-            assertThat(ann.read(new Query.OfAccount(ANN), 0).join().value()).isPresent();
-            Request.Tagged overheard = tap.requests().getLast();
+    void aPassThatWasOverheardOpensNothingFromElsewhere() throws IOException {
+        var exposed = node.alsoServe(new Privacy(
+                        false,
+                        Set.of(GATEWAY.publicKey()),
+                        List.of(),
+                        from -> from.getAddress().getHostAddress().equals("127.0.0.1")))
+                .address();
+        for (SigningKey key : List.of(KEY, GATEWAY)) {
+            Pass overheard = Pass.sign(node.network, Endpoint.plain(exposed).authority(), ANN, key, Long.MAX_VALUE);
+            String head = " HTTP/1.1\r\nHost: node\r\nX-Forwarded-Proto: https\r\nAuthorization: Bearer "
+                    + overheard.token() + "\r\n\r\n";
+            assertThat(transport
+                            .connect(
+                                    Endpoint.plain(exposed),
+                                    new Verifier(node.network),
+                                    new ReadingKeys().add(ANN, key))
+                            .read(new Query.OfAccount(ANN), 0)
+                            .join()
+                            .value())
+                    .isPresent();
+            for (String path : List.of("accounts/0", "feed?account=0", "spaces?name=s")) {
+                try (RawClient eavesdropper = RawClient.from(9, 0, exposed)) {
+                    eavesdropper.send("GET /v1/" + path + head);
+                    assertThat(eavesdropper.status()).as(path).isEqualTo(401);
+                }
+            }
             var again = new Encoder();
-            overheard.encode(again);
-
-            try (RawClient stream = RawClient.from(0, 0, behind).openStream();
-                    RawClient plain = RawClient.from(0, 0, behind)) {
-                plain.send("GET /v1/accounts/0 HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer "
-                        + overheard.pass().orElseThrow().token() + "\r\n\r\n");
+            new Request.Tagged(1, new Request.Read(new Query.OfAccount(ANN), 0), Optional.of(overheard)).encode(again);
+            try (RawClient stream = RawClient.from(9, 0, exposed).openStream()) {
                 stream.send(RawClient.frame(0x82, new String(again.toBytes(), ISO_8859_1)));
-
-                assertThat(plain.status()).isEqualTo(401);
                 assertThat(new Scanner(stream.socket().getInputStream(), ISO_8859_1)
-                                .findWithinHorizon("for another stream", 0))
+                                .findWithinHorizon("no pass over plain HTTP", 0))
                         .isNotNull();
             }
         }
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-82: a pass over plain HTTP names no stream", withExceptions = AssertionError.class)
-    void aPassThatWasOverheardOpensNothingFromElsewhere() throws IOException {
-        Pass overheard = passOf(ANN, KEY);
-        statusOf("accounts/0", Optional.of(overheard));
+    void aProxyThatWasCalledWithoutTlsOpensNothing() {
+        Optional<Pass> named =
+                Optional.of(Pass.sign(node.network, "ledger.example.coop:443", ANN, KEY, Long.MAX_VALUE));
 
-        try (RawClient eavesdropper = RawClient.from(9, 0, door.address())) {
-            eavesdropper.send("GET /v1/accounts/0 HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer " + overheard.token()
-                    + "\r\n\r\n");
-            assertThat(eavesdropper.status()).isNotEqualTo(200);
+        assertThat(statusOf("accounts/0", named, "X-Forwarded-Proto", "https")).isEqualTo(200);
+        assertThat(statusOf("accounts/0", named, "X-Forwarded-Proto", "http")).isEqualTo(401);
+        assertThat(statusOf("accounts/0", named, "Forwarded", "for=192.0.2.1;proto=https"))
+                .isEqualTo(200);
+        assertThat(statusOf("accounts/0", named, "Forwarded", "for=192.0.2.1;proto=http"))
+                .isEqualTo(401);
+    }
+
+    @Test
+    void aPassForThePlainPortOpensNothingThroughTheProxy() {
+        Optional<Pass> overheard =
+                Optional.of(Pass.sign(node.network, "ledger.example.coop:8700", ANN, KEY, Long.MAX_VALUE));
+
+        assertThat(statusOf("accounts/0", overheard)).isEqualTo(200);
+        assertThat(statusOf("accounts/0", overheard, "X-Forwarded-For", "192.0.2.1"))
+                .isEqualTo(401);
+    }
+
+    @Test
+    void overTlsAPassHoldsFromAnywhere(@TempDir Path folder) throws Exception {
+        var certificate = new TestCertificate(folder);
+        var secure = node.alsoServe(
+                new Privacy(false, Set.of(), PRIVATE.addresses(), _ -> false), Optional.of(certificate.files));
+        Pass named = Pass.sign(node.network, "ledger.example.coop:443", ANN, KEY, Long.MAX_VALUE);
+
+        try (RawClient phone =
+                TestCertificate.secure(RawClient.from(9, 0, secure.address()), certificate.newDevice("TLS"))) {
+            phone.send(
+                    "GET /v1/accounts/0 HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer " + named.token() + "\r\n\r\n");
+            assertThat(phone.status()).isEqualTo(200);
         }
     }
 

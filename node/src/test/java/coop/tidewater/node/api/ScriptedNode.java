@@ -204,15 +204,12 @@ final class ScriptedNode implements Host, AutoCloseable {
 
     /** Another door to the same ledger. It is closed with the first. */
     ApiServer alsoServe(Privacy privacy) throws IOException {
+        return alsoServe(privacy, Optional.empty());
+    }
+
+    ApiServer alsoServe(Privacy privacy, Optional<NodeConfig.Tls> tls) throws IOException {
         otherDoors.add(ApiServer.start(
-                ANY_PORT,
-                Optional.empty(),
-                privacy,
-                ApiBudget.withAnyUplink(),
-                ledger,
-                this,
-                pool,
-                new PrometheusRegistry()));
+                ANY_PORT, tls, privacy, ApiBudget.withAnyUplink(), ledger, this, pool, new PrometheusRegistry()));
         return otherDoors.getLast();
     }
 

@@ -8,25 +8,20 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Says who is reading, for one visit to one node. It names the address that the client has dialled, so it opens nothing at any other.
  *
- * @param address as {@code host:port}, in lower case, or {@linkplain #onStream with a stream}
+ * @param address as {@code host:port}, in lower case
  * @param account the one that the key speaks for. A key that has none names any
  * @param expiryMillis in block time
  */
 public record Pass(String address, long account, PublicKey key, long expiryMillis, Signature signature) {
     /** In a stream of requests it stands after a tag, and holds for that request and all that follow. */
     static final int KIND = 9;
-
-    /** The header in which a node gives a new stream its id, which no other stream has. */
-    public static final String STREAM_HEADER = "commons-stream";
 
     private static final String BEARER = "Bearer ";
     private static final String DOMAIN = "commons/pass/2";
@@ -40,20 +35,6 @@ public record Pass(String address, long account, PublicKey key, long expiryMilli
                 key.publicKey(),
                 expiryMillis,
                 key.sign(message(network, lowerCase, account, expiryMillis)));
-    }
-
-    /** A pass for this address holds on that one stream, so it is of no use to whoever overhears it. */
-    public static String onStream(String address, long stream) {
-        return address + "#" + HexFormat.of().toHexDigits(stream);
-    }
-
-    /** The address that was dialled. Empty if the pass is for another stream than the one on which it is shown. */
-    public Optional<String> dialled(OptionalLong shownOn) {
-        String dialled = address.split("#", 2)[0];
-        return address.equals(dialled)
-                        || (shownOn.isPresent() && address.equals(onStream(dialled, shownOn.getAsLong())))
-                ? Optional.of(dialled)
-                : Optional.empty();
     }
 
     public boolean verifies(Hash network) {

@@ -68,7 +68,7 @@ final class SimulatedDoor implements IoThread, ClientWire, Responder {
                 _ -> ArchiveSource.NONE,
                 new PrometheusRegistry());
         caller = door.newCaller(ADDRESS.getAddress(), this);
-        Visitor member = door.permissions().bearerOf(federation.membersPassFor(address), new Entrance(ADDRESS, false));
+        Visitor member = door.permissions().bearerOf(federation.membersPassFor(address), new Entrance(ADDRESS));
         caller.begin(new Conversation(this, false, member, _ -> member));
         caller.connected();
         every(ClientDoor.REVIEW_INTERVAL.toMillis(), door::review);

@@ -42,9 +42,9 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
@@ -53,8 +53,6 @@ import tools.jackson.databind.JsonNode;
 public final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
     /** Requests that were read from JSON take about this many times the bytes of their text. */
     private static final int JSON_GROWTH = 4;
-
-    private static final SecureRandom STREAM_IDS = new SecureRandom();
 
     /** Who has sent one HTTP request, and by which way. */
     private record Origin(Visitor visitor, Entrance entrance, boolean wantsAcknowledgements) {}
@@ -131,7 +129,7 @@ public final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
             case "POST /v1/actions" ->
                 askOne(channel, origin, binary ? new Request.Submit(new Item(body)) : JsonRequests.action(body));
             case "POST /v1/batch" -> askBatch(channel, origin, target, binary, body);
-            case "GET /v1/stream" -> openStream(channel, origin, request, target);
+            case "GET /v1/stream" -> begin(origin, WebSocket.open(channel, request, socket, frameWriter(target)));
             case "GET /v1/feed" -> follow(channel, origin.visitor, request, target);
             case "HEAD /v1/feed" -> finish(channel, Http.whole(200, Http.EVENT_STREAM, new byte[0]));
             case "GET /v1/spaces" ->
@@ -150,18 +148,16 @@ public final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     private Origin originOf(Channel channel, FullHttpRequest request, boolean wantsAcknowledgements) {
         HttpHeaders headers = request.headers();
-        Entrance entrance = Entrance.of((InetSocketAddress) channel.localAddress(), headers::contains);
+        Entrance entrance = Entrance.of(
+                (InetSocketAddress) channel.localAddress(),
+                channel.pipeline().get(SslHandler.class) == null
+                        ? Optional.of((InetSocketAddress) channel.remoteAddress())
+                        : Optional.empty(),
+                headers::get);
         Visitor visitor = Pass.fromHeader(headers.get(HttpHeaderNames.AUTHORIZATION))
                 .map(pass -> permissions.bearerOf(pass, entrance))
                 .orElseGet(permissions::stranger);
         return new Origin(visitor, entrance, wantsAcknowledgements);
-    }
-
-    private void openStream(Channel channel, Origin origin, FullHttpRequest request, Target target) {
-        long id = STREAM_IDS.nextLong();
-        begin(
-                new Origin(origin.visitor, origin.entrance.onStream(id), origin.wantsAcknowledgements),
-                WebSocket.open(channel, request, id, socket, frameWriter(target)));
     }
 
     private void begin(Origin origin, Responder responder) {

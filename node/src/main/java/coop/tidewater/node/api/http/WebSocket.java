@@ -2,7 +2,6 @@ package coop.tidewater.node.api.http;
 
 import coop.tidewater.node.api.request.Responder;
 import coop.tidewater.protocol.api.FrameWriter;
-import coop.tidewater.protocol.api.Pass;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.wire.MalformedException;
 import io.netty.buffer.ByteBufUtil;
@@ -11,7 +10,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
@@ -25,7 +23,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
-import java.util.HexFormat;
 
 /** A connection that has become a WebSocket: binary messages of requests come in, and messages of frames go out. */
 public final class WebSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
@@ -40,12 +37,9 @@ public final class WebSocket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
 
     /** Gives what writes its answers. */
-    static Responder open(Channel channel, FullHttpRequest request, long id, ClientSocket socket, FrameWriter frames) {
-        var headers =
-                new DefaultHttpHeaders().set(Pass.STREAM_HEADER, HexFormat.of().toHexDigits(id));
+    static Responder open(Channel channel, FullHttpRequest request, ClientSocket socket, FrameWriter frames) {
         try {
-            new WebSocketServerHandshaker13(request.uri(), null, DECODING)
-                    .handshake(channel, request, headers, channel.newPromise());
+            new WebSocketServerHandshaker13(request.uri(), null, DECODING).handshake(channel, request);
         } catch (WebSocketHandshakeException e) {
             throw new MalformedException("this path takes only WebSockets");
         }

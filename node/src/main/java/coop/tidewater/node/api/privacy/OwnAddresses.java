@@ -1,5 +1,6 @@
 package coop.tidewater.node.api.privacy;
 
+import coop.tidewater.client.Endpoint;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Governance;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The addresses that lead to this node and to no other. What a request says of its host proves nothing, since a liar may be passing it on. */
 final class OwnAddresses {
-    private record Known(Governance asOf, Set<String> addresses) {}
+    /** @param throughAProxy none of these leads to a plain port, where its pass could have been overheard */
+    private record Known(Governance asOf, Set<String> direct, Set<String> throughAProxy) {}
 
     private final Ledger ledger;
     private final int seat;
@@ -29,13 +31,13 @@ final class OwnAddresses {
         Governance governance = ledger.governance();
         Known now = known;
         if (now == null || !now.asOf.equals(governance)) {
-            now = new Known(governance, listed(governance, entrance.at().getPort()));
+            now = listed(governance, entrance.at().getPort());
             known = now;
         }
-        return now.addresses.contains(address) || entrance.isAt(address);
+        return (entrance.isProxied() ? now.throughAProxy : now.direct).contains(address) || entrance.isAt(address);
     }
 
-    private Set<String> listed(Governance governance, int port) {
+    private Known listed(Governance governance, int port) {
         List<Governance.Operator> own = governance.operators().stream()
                 .filter(operator -> operator.seat() == seat)
                 .toList();
@@ -45,11 +47,23 @@ final class OwnAddresses {
                                 .map(Seat::address),
                         own.stream().map(Governance.Operator::movedTo))
                 .map(address -> address.replaceFirst(":\\d+$", ":" + port));
-        return Stream.concat(
-                        Stream.concat(configured.stream(), own.stream().map(Governance.Operator::publicAddress))
-                                .flatMap(address -> Entrance.parsed(address).stream()),
-                        forPeers.flatMap(address -> Entrance.parsed(address).stream())
-                                .filter(endpoint -> !Entrance.isLoopback(endpoint)))
+        List<String> forClients = Stream.concat(
+                        configured.stream(), own.stream().map(Governance.Operator::publicAddress))
+                .toList();
+        return new Known(
+                governance,
+                authorities(Stream.concat(
+                        parsed(forClients.stream()),
+                        parsed(forPeers).filter(endpoint -> !Entrance.isLoopback(endpoint)))),
+                authorities(parsed(forClients.stream().filter(address -> !address.startsWith("http://")))));
+    }
+
+    private static Stream<Endpoint> parsed(Stream<String> addresses) {
+        return addresses.flatMap(address -> Entrance.parsed(address).stream());
+    }
+
+    private static Set<String> authorities(Stream<Endpoint> endpoints) {
+        return endpoints
                 .map(endpoint -> endpoint.authority().toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet());
     }

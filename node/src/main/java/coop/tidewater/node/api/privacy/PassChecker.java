@@ -13,11 +13,13 @@ final class PassChecker {
     private static final int REMEMBERED = 1 << 17;
 
     private final Hash network;
+    private final Privacy privacy;
     private final OwnAddresses addresses;
     private final AtomicReferenceArray<@Nullable Hash> genuine;
 
     PassChecker(Ledger ledger, int seat, Privacy privacy) {
         this.network = ledger.genesis().hash();
+        this.privacy = privacy;
         this.addresses = new OwnAddresses(ledger, seat, privacy.addresses());
         this.genuine = new AtomicReferenceArray<>(privacy.isOpen() ? 1 : REMEMBERED);
     }
@@ -29,12 +31,12 @@ final class PassChecker {
     }
 
     Optional<String> fault(Pass pass, Entrance entrance) {
-        String dialled = pass.dialled(entrance.stream()).orElse(null);
-        if (dialled == null) {
-            return Optional.of("the pass is for another stream");
+        if (privacy.mayBeOverheard(entrance)) {
+            return Optional.of("this node takes no pass over plain HTTP, where it can be overheard. Dial it by https."
+                    + " Its operator may have to set up TLS, or add a proxy to secure-networks in node.conf");
         }
-        if (!addresses.include(dialled, entrance)) {
-            return Optional.of("the pass is for " + dialled
+        if (!addresses.include(pass.address(), entrance)) {
+            return Optional.of("the pass is for " + pass.address()
                     + ". If that is this node, its operator must add it to public-addresses in node.conf");
         }
         Hash id = Hash.of(pass.bytes());
