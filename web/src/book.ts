@@ -6,7 +6,6 @@ import {
   claimCodeIn,
   claimKey,
   INVOICE,
-  KEPT_DAYS,
   REFUND,
   referenceOf,
   slotOf,
@@ -19,9 +18,7 @@ import type { LinkOf } from "./links.ts";
 import { foldName } from "./payment-name.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
 import { PAID_LINKS, REQUESTS, sorts } from "./sorts.ts";
-import { equal, text, varint, whole } from "./wire.ts";
-
-const KEPT_SECONDS = KEPT_DAYS * 86_400n;
+import { text, varint, whole } from "./wire.ts";
 
 /** @param paid what the payer has seen to be paid of it. If that has changed, the ledger refuses, and says what is paid */
 export const paymentOf = (payer: bigint, debt: Debt, paid: bigint, amount: bigint): PayDebt => ({
@@ -93,16 +90,10 @@ export class Book {
   /** A payment by terms alone, such as a run's row, counts for every request on those terms that had been made by then. */
   async hasPaid(request: Request): Promise<boolean> {
     const mark = requestMark(request);
-    const { value: byTerms, time } = await this.#read(queries.entry(REQUESTS, this.payer, mark));
+    const { value: byTerms } = await this.#read(queries.entry(REQUESTS, this.payer, mark));
     if (!(await this.client.hasReached(4n, this.trying))) return byTerms !== undefined;
-    const isDated = this.isDated(request);
-    if (byTerms && (!isDated || byTerms.made >= request.made)) return true;
-    const oldest = time / 1000n > KEPT_SECONDS ? time / 1000n - KEPT_SECONDS : 0n;
-    const { value } = await this.#read(
-      queries.entries(PAID_LINKS, this.payer, { mark, made: isDated ? request.made : oldest }, 1),
-    );
-    const link = value?.entries[0]?.key;
-    return link !== undefined && equal(link.mark, mark) && (!isDated || link.made === request.made);
+    if (byTerms && (!this.isDated(request) || byTerms.made >= request.made)) return true;
+    return (await this.#read(queries.entry(PAID_LINKS, this.payer, { mark, made: request.made }))).value !== undefined;
   }
 
   /** Whether its date is part of what it is. An earlier one is known by its terms alone. */

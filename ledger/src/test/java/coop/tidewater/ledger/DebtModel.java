@@ -216,7 +216,7 @@ final class DebtModel {
     }
 
     private boolean hasPaidALink(Request terms) {
-        return paidLinks.getOrDefault(terms, Set.of()).stream().anyMatch(made -> !hasLapsed(made));
+        return paidLinks.containsKey(terms);
     }
 
     /** A request under version 4. */

@@ -306,9 +306,6 @@ class NamedDebtsTest extends TenantAndLandlord {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "v4-first-check-of-the-promises: a link's record goes, though a row can still name its terms",
-            withExceptions = AssertionError.class)
     void aRowDoesNotRepeatALinkOfOver400DaysAgo() {
         town.vote(ledger, new Change.Issue(TENANT, 2_000));
         passDays(1);
@@ -318,7 +315,22 @@ class NamedDebtsTest extends TenantAndLandlord {
             byLink(newLink("No. " + later, 1));
         }
 
-        assertThat(byRow("Bills", 1, "Order 17")).isNotEqualTo(DONE);
+        assertThat(Town.list(ledger, Sorts.PAID_LINKS, TENANT, new PaidLink(0, 0))).hasSize(100);
+        assertThat(List.of(byRow("Bills", 1, "Order 17"), byNewRequest("order 17"))).containsOnly(ALREADY_PAID);
+        assertThat(byLink(newLink("Order 17", 1))).isEqualTo(DONE);
+    }
+
+    @Test
+    void linksLeaveOneRecordOfTheirTermsForGoodAndNoneWithoutAName() {
+        passDays(1);
+        Debt.Request earlier = newLink("Eggs", 1);
+        passDays(1);
+        Debt.Request unnamed = newLink("", 1);
+        assertThat(Stream.of(newLink("Eggs", 1), earlier, unnamed).map(this::byLink)).containsOnly(DONE);
+
+        assertThat(Town.list(ledger, Sorts.REQUESTS, TENANT)).containsOnlyKeys(earlier.mark());
+        assertThat(perform(TENANT, new Operation.PayRequest(LANDLORD, 1, "", unnamed.madeSecond())))
+                .isEqualTo(ALREADY_PAID);
     }
 
     @Test

@@ -118,16 +118,9 @@ public record Book(Source source, long payer, Access access, long timeMillis, lo
                         .isPresent();
     }
 
-    /** Whether any request or row with its creditor, amount and name is paid. */
+    /** Whether any request or row with its creditor, amount and name is paid. A link without a name has only its own record. */
     public boolean hasPaidTermsOf(Debt.Request request) {
-        return source.get(Sorts.REQUESTS, payer, request.mark()).isPresent() || hasPaidALinkLike(request);
-    }
-
-    /** The same for dated requests that have not lapsed. */
-    public boolean hasPaidALinkLike(Debt.Request request) {
-        long mark = request.mark();
-        return source.first(Sorts.PAID_LINKS, payer, PaidLink.firstAt(mark, timeMillis))
-                .filter(link -> link.getKey().mark() == mark)
-                .isPresent();
+        return source.get(Sorts.REQUESTS, payer, request.mark()).isPresent()
+                || source.get(Sorts.PAID_LINKS, payer, PaidLink.of(request)).isPresent();
     }
 }

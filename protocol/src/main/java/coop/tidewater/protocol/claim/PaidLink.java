@@ -20,13 +20,6 @@ public record PaidLink(long mark, long madeSecond) {
         return madeSecond < timeMillis / 1000 - Duration.ofDays(Claim.KEPT_DAYS).toSeconds();
     }
 
-    /** The first with those terms that has not lapsed. */
-    static PaidLink firstAt(long mark, long timeMillis) {
-        return new PaidLink(
-                mark,
-                Math.max(0, timeMillis / 1000 - Duration.ofDays(Claim.KEPT_DAYS).toSeconds()));
-    }
-
     public static PaidLink decode(Decoder in) {
         return new PaidLink(in.fixed64(), Sort.Format.NUMBER.decode().apply(in));
     }

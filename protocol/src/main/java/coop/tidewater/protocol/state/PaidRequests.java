@@ -22,6 +22,13 @@ public record PaidRequests(long completeFromSecond, long count) {
      * @param byRow only rows of runs have paid them. That stops no other row, since next month's wage may have the same terms
      */
     public record Entry(long madeSecond, boolean byRow) {
+        /** Links have paid them. That stops rows and undated requests, but no other link. */
+        public static final Entry OF_LINKS = new Entry(0, false);
+
+        public Entry and(Entry other) {
+            return new Entry(Math.max(madeSecond, other.madeSecond), byRow && other.byRow);
+        }
+
         public static Entry decode(Decoder in) {
             return new Entry(in.varint(), in.flag());
         }

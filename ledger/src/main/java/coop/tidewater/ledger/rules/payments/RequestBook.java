@@ -4,6 +4,7 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Trees;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.claim.PaidLink;
@@ -16,8 +17,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Records the requests that each account pays. A dated one is kept until it lapses, when no payment can name it any more. One that is known
- * by its terms alone, and a row with a reference, is kept for ever. Without room for the record, the payment is refused.
+ * Records the requests that each account pays. A link's date is kept until it lapses, when no payment can name it any more. Terms that a
+ * row or an undated request can name are kept for ever, whatever has paid them. Without room for the record, the payment is refused.
  */
 public record RequestBook(Records records, Trees trees, Meter meter, long timeMillis) {
     /** For a requester whose clock is fast. */
@@ -34,10 +35,16 @@ public record RequestBook(Records records, Trees trees, Meter meter, long timeMi
                 .distinct()
                 .toList();
         long bytes = Prices.REQUEST_BYTES * (1 - lapsed.size());
-        return ifRoom(payer, bytes, payment).then(() -> {
+        // The mark of one without a name covers its date, so its terms lapse with it.
+        boolean isNamed = !PaymentName.fold(request.name()).isEmpty();
+        long termsBytes = isNamed ? bytesFor(payer, Stream.of(request)) : 0;
+        return ifRoom(payer, bytes + termsBytes, payment).then(() -> {
             lapsed.forEach(links::remove);
             links.put(link, true);
             meter.hold(payer, bytes);
+            if (isNamed) {
+                note(payer, request.mark(), PaidRequests.Entry.OF_LINKS);
+            }
         });
     }
 
@@ -79,13 +86,13 @@ public record RequestBook(Records records, Trees trees, Meter meter, long timeMi
     /** The caller has seen to the room. The record counts for every request on those terms that was made until then. */
     void noteTerms(long payer, Debt.Request request, boolean byRow) {
         long second = request.madeSecond() > 0 ? request.madeSecond() : timeMillis / 1000;
-        Optional<PaidRequests.Entry> before = termsOf(payer, request);
-        trees.of(Sorts.REQUESTS, payer)
-                .put(
-                        request.mark(),
-                        before.map(old -> new PaidRequests.Entry(
-                                        Math.max(old.madeSecond(), second), old.byRow() && byRow))
-                                .orElse(new PaidRequests.Entry(second, byRow)));
+        note(payer, request.mark(), new PaidRequests.Entry(second, byRow));
+    }
+
+    private void note(long payer, long mark, PaidRequests.Entry paid) {
+        Entries<Long, PaidRequests.Entry> terms = trees.of(Sorts.REQUESTS, payer);
+        Optional<PaidRequests.Entry> before = terms.get(mark);
+        terms.put(mark, before.map(paid::and).orElse(paid));
         meter.hold(payer, before.isEmpty() ? Prices.REQUEST_BYTES : 0);
     }
 }
