@@ -42,4 +42,4 @@ Version 2 kept no filter. If it dropped any of a payer's marks, each of that pay
 
 **k-33 is no bug.** *Request too old* says that the ledger cannot tell, and calls nothing paid.
 
-**Since [version 4](v4-one-book-of-debts.md),** no mark is dropped any more, and a request that version 2 may have dropped gets *cannot tell* under any date. A link that is made later is a new debt. The row after version 1 stays open.
+**Since [version 4](v4-one-book-of-debts.md),** no mark is dropped any more, and a request that version 2 may have dropped gets *cannot tell* under any date. A link that is made later is a new debt. For the row after version 1, [the libraries now ask](v4-a-row-after-version-1.md).

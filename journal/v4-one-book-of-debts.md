@@ -89,7 +89,7 @@ The rules did not get shorter. Operations 35 and 60 keep their meaning beside 10
 
 ## What is left
 
-- A transfer by hand leaves no record, so it does not stop a link. Nor does a link that has lapsed stop a row.
+- A transfer by hand leaves no record, so it does not stop a link. A lapsed link did not stop a row either, until [its terms stayed](v4-a-links-terms-stay.md).
 - A link counts as paid if a row or an older program has paid its terms since its date. A requester's wrong clock shifts that.
 - A mandate that is set up by mistake and stopped at once leaves a month owed, until its payee forgives it. Nobody can collect it.
 - After 256 ended claims between two accounts, a reference between them cannot be sealed.

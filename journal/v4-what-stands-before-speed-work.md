@@ -8,14 +8,14 @@ their mechanisms, and so have the page's items 1 to 14. This entry lists what th
 | What | Test | The next thing to try |
 |---|---|---|
 | After two rescues from one backup, or over 1,000 lost accounts, a number in an old sheet pays a stranger ([histories](v4-an-action-names-its-history.md)) | `RenumberedTest`, expected to fail | A suffix on accounts' names, in 260 places. Or, untried: a restart retires as many numbers as the plan says, at least the highest that any operator has seen |
-| A row pays a link's terms again once the link is 400 days old. Version 3 skipped it, so promise 83 is broken ([check](v4-first-check-of-the-promises.md)) | Expected to fail | Keep the mark of a link that has a name, against the payer's quota: up to 72 GB a year at ten million members |
 | A period that backups could restore stayed unreadable for the two minutes that were tried, probably behind eight that were lost for good ([backups](v4-trying-backups-of-shards.md)) | None | Let no hopeless period hold one of `PeriodRules.MAX_OPEN_FOR_IMPORTS` for its hour |
 | Mended: a landlord's arrears listed months after a delayed motion had stopped the rent | `OwedOrPaidTest`, `DuesTest` | [The landlord's tree has the pending stop](v4-a-stop-that-no-action-brings.md) |
-| A row can repeat a request that was paid under version 1 (k-17) | Expected to fail | Have the libraries search the statement for rows, as they do for links |
 | A voter outside a private space cannot read their own poll, and so cannot replace a ballot by the command. An elector sees a few members' numbers | `PrivateDoorTest`, `PollCommandsTest` | Mended, by [compartments](v4-compartments.md) |
 | A recovery, a treasury's key and a key that is voted out are not checked for closed posts that only they open | `KeysThatHaveLeftTest` | Mended: [the new key takes over](v4-keys-that-have-left.md) |
 | Two devices can open one poll twice | `MembersVotesTest` | Mended: [the ledger refuses the second](v4-one-poll-from-two-devices.md) |
-| Paying by hand and confirming a link in the same second can pay twice | None | This may be inherent: the repeat is the same bytes |
+| A row paid a link's terms again once the link was 400 days old | `NamedDebtsTest` | Mended: [its terms stay](v4-a-links-terms-stay.md), for up to 58 GB a year at ten million members |
+| A row could repeat a request that was paid under version 1 (k-17) | `Version1NetworksTest`, `version-1.test.ts` | Mended: [the libraries search the statement](v4-a-row-after-version-1.md). The ledger cannot know |
+| Paying by hand and confirming a link in the same second could pay twice | `TwoDevicesTest`, `once.test.ts` | Mended: [both take the same number](v4-by-hand-and-by-link-at-once.md). A device with another action outstanding is a stated limit |
 
 Version 3's libraries also show a delay as ended too early after a stall. No later release can mend those, so the changelog says to upgrade them.
 

@@ -1,7 +1,7 @@
 /** A payment that has a name is paid once, from any device. Any other repeat gets a warning. */
 import { expect } from "@playwright/test";
 import { monthWords } from "../page/words.ts";
-import { PaymentRun, payRun } from "../src/index.ts";
+import { type Debt, debtOfLink, type LinkOf, PaymentRun, parseLink, paymentOf, payRun } from "../src/index.ts";
 import { test, thisMonth } from "./town.ts";
 
 test("a request that is paid says so on a second device, and is not paid again from a review that was left open", {
@@ -86,9 +86,52 @@ test("a request that is paid by hand while its dialog is open is not paid again"
   await town.network.settle();
 
   await laptop.confirm();
-  await expect(laptop.dialog).toContainText("the very same has been paid meanwhile");
+  await expect(laptop.dialog).toContainText("The very same has been paid meanwhile");
   expect((await bob.state())?.balance).toBe(988n);
 });
+
+for (const paysTheLink of [true, false]) {
+  test(`a payment ${paysTheLink ? "of a link" : "by hand"} is not made too, whenever the other lands once it is confirmed`, async ({
+    town,
+  }) => {
+    const [bob, erin] = [await town.enrol(), await town.enrol()];
+    const laptop = await (await bob.addsDevice()).phone();
+    for (let turn = 1, wasSigned = false; !wasSigned; turn++) {
+      const [reference, amount] = [`No. ${turn}`, BigInt(turn)];
+      const link = (
+        await town.network.commons("link", "request", erin.number, `${amount}`, "--reference", reference)
+      ).trim();
+      const debt = debtOfLink(parseLink(link) as LinkOf<"pay">) as Debt;
+      const before = (await bob.state())?.balance as bigint;
+      await laptop.page.getByLabel("Do not seal it").check();
+      if (paysTheLink) await laptop.paste(link);
+      else await laptop.submit({ "To account": erin.number, Credits: `${amount}`, Reference: reference }, "Review");
+      await expect(laptop.dialog).toContainText("Pay now");
+      // What was paid in the link's own second counts as paid before it.
+      await laptop.page.waitForTimeout(1_000);
+
+      const byHand = { kind: "transfer", recipient: erin.account, amount, reference } as const;
+      let [left, landed] = [turn, Promise.resolve(0n)];
+      await laptop.page.route(/v1\/batch/, async (route) => {
+        const isTheAction = Boolean(route.request().postDataBuffer()?.includes(reference));
+        if (left > 0 && (--left === 0 || isTheAction)) {
+          [left, wasSigned] = [0, isTheAction];
+          landed = bob.does(paysTheLink ? byHand : paymentOf(bob.account, debt, 0n, amount));
+        }
+        await landed;
+        await route.continue().catch(() => {});
+      });
+      await laptop.confirm();
+      await expect(laptop.page.locator("body")).toContainText(/paid meanwhile|Not done|Saved/);
+      await town.network.settle();
+      expect((await bob.state())?.balance, `before request ${turn}`).toBe(before - amount);
+      if (await laptop.log.getByText("Not done").isVisible()) await laptop.press("Close");
+      await laptop.page.unrouteAll();
+      await laptop.page.goto(String(town.network.urls[0]));
+      await expect(laptop.balance).toContainText("credits");
+    }
+  });
+}
 
 test("officers hear that a run's rows were paid under another name, and that a row stands twice", async ({ town }) => {
   const [treasury, worker, other, ann] = [

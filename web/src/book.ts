@@ -1,15 +1,6 @@
 /** How one debt stands, as the ledger would find it for that payer, and the payment of it (PROTOCOL.md, "Debts"). */
 import type { Operation, PayDebt } from "./actions.ts";
-import {
-  type Claim,
-  claimCode,
-  claimCodeIn,
-  claimKey,
-  INVOICE,
-  REFUND,
-  referenceOf,
-  slotOf,
-} from "./claims.ts";
+import { type Claim, claimCode, claimCodeIn, claimKey, INVOICE, REFUND, referenceOf, slotOf } from "./claims.ts";
 import type { Client } from "./client.ts";
 import { hash } from "./crypto.ts";
 import type { Debt, Request } from "./debt.ts";

@@ -87,7 +87,7 @@ export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFil
 export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.ts";
 export { nodeAddress } from "./node.ts";
 export { LooksLikeRent, LooksPaid, type Meaning, meaningOfPayment, namedAmong, offersAmong } from "./offers.ts";
-export { asSearched, paymentOfOldRequest } from "./old-requests.ts";
+export { asSearched, paymentOfOldRequest, rowsPaidInVersion1 } from "./old-requests.ts";
 export { type Opening, sealedReferenceIn } from "./opening.ts";
 export {
   AlreadyPaid,

@@ -7,11 +7,19 @@ import type { Trying } from "./failover.ts";
 import { queries, type Reading } from "./queries.ts";
 import type { Entry } from "./receipts.ts";
 import { isDenial } from "./setback.ts";
-import { type AccountCard, nextFreeNumber } from "./state.ts";
+import { type Account, type AccountCard, nextFreeNumber } from "./state.ts";
 import { whole } from "./wire.ts";
 
 /** How long an action may take to be applied, and so how long its fate can stay in doubt. */
 export const ACTION_LIFE_MILLIS = 5 * 60_000;
+
+export interface Signing extends Trying {
+  /**
+   * A last look before an action gets its number, which may throw. Whatever another device has done since that record of the account
+   * took the same number, so the ledger applies only one of the two.
+   */
+  readonly lastLook?: ((account: Account) => Promise<void>) | undefined;
+}
 
 /** An account and its key. It numbers its actions, so keep one for each account. */
 export class Member {
@@ -32,12 +40,12 @@ export class Member {
   }
 
   /** Signs without sending. Store the action first, and a crash cannot make you pay twice. */
-  async sign(operation: Operation, trying: Trying = {}): Promise<Action> {
+  async sign(operation: Operation, { lastLook, ...trying }: Signing = {}): Promise<Action> {
     // A thief who holds another of the account's keys could keep taking its next number first.
     const isObjection =
       operation.kind === "vote" && operation.motion.kind === "halt" && operation.account === this.account;
     const gap = isObjection ? Number(crypto.getRandomValues(new Uint32Array(1))[0]) >>> 12 : 0;
-    const number = (await this.takeNumbers(gap + 1, trying)) + BigInt(gap);
+    const number = (await this.takeNumbers(gap + 1, { ...trying, lastLook })) + BigInt(gap);
     return this.signAs(number, await this.asUnderstood(operation, trying));
   }
 
@@ -49,7 +57,7 @@ export class Member {
   }
 
   /** Gives the first of so many free numbers, which this object will not give again. */
-  async takeNumbers(count: number, trying: Trying = {}): Promise<bigint> {
+  async takeNumbers(count: number, { lastLook, ...trying }: Signing = {}): Promise<bigint> {
     whole(count, "a count");
     // An old answer will do if there is no other, so that a wrong clock locks nobody out. At worst the number is taken.
     const [reading] = await this.client.readNewest([queries.account(this.account)], trying).catch(async (error) => {
@@ -58,6 +66,7 @@ export class Member {
       throw error;
     });
     const account = this.#requireKey(reading);
+    await lastLook?.(account);
     const first = max(this.#nextNumber, nextFreeNumber(account.used));
     this.#nextNumber = first + BigInt(count);
     return first;

@@ -1,11 +1,16 @@
 /** Version 1 paid requests by plain transfers, which the ledger does not hold against them. Only the payer's statement shows those. */
-import { type Operation, SEARCHED } from "./actions.ts";
+import { type Operation, type Row, SEARCHED } from "./actions.ts";
+import { requestMark } from "./book.ts";
 import type { Client } from "./client.ts";
+import { duesAt } from "./dues.ts";
 import type { Trying } from "./failover.ts";
 import type { Line } from "./lines.ts";
-import { queries } from "./queries.ts";
+import { foldName, isChecked, isSameName } from "./payment-name.ts";
+import { queries, type Reading } from "./queries.ts";
 import { mayBeCalled, ReferenceReader } from "./reference-reader.ts";
-import { rowsBefore } from "./statement.ts";
+import { REQUESTS } from "./sorts.ts";
+import type { Account } from "./state.ts";
+import { accountSince, entryAt, rowsBefore } from "./statement.ts";
 import type { Verifier } from "./verifier.ts";
 import { MAX_VARINT } from "./wire.ts";
 
@@ -47,4 +52,53 @@ export function asSearched(request: Operation & { kind: "payRequest" }, verifier
   const made = BigInt(request.made);
   const needsTheWord = (verifier.version ?? 0n) >= 3n && isOfVersion1(made, verifier);
   return needsTheWord ? { ...request, made: made + SEARCHED } : request;
+}
+
+const termsOf = (payee: bigint, amount: bigint, reference = "") => `${payee} ${amount} ${foldName(reference)}`;
+
+/**
+ * For each row that may repeat such a request, the newest of those transfers. A run whose name ends in `(checked)` has none. It fails if
+ * no node gives the statement.
+ */
+export async function rowsPaidInVersion1(
+  client: Client,
+  payer: bigint,
+  present: Pick<Reading<Account>, "value" | "time">,
+  { id, rows }: { readonly id: { readonly name: string }; readonly rows: readonly Row[] },
+  trying: Trying = {},
+): Promise<Map<number, Line>> {
+  const found = new Map<number, Line>();
+  const last = client.verifier.lastTimeBefore(2n);
+  if (last === undefined || isChecked(id.name)) return found;
+  const named = rows.filter(({ reference = "" }) => foldName(reference));
+  const sought = new Map(named.map((row) => [termsOf(row.recipient, row.amount, row.reference), row]));
+  if (sought.size === 0) return found;
+  const until = last + SLACK_MILLIS;
+  const end = present.time < until ? present : await accountSince(client, payer, until, trying);
+  const paid = new Map<string, Line>();
+  for await (const page of rowsBefore(client, payer, end.value, trying)) {
+    for (const { line } of page.filter(({ line }) => line.flow === "paid" && line.time < until)) {
+      const terms = termsOf(line.counterparty, line.amount, line.reference);
+      const row = sought.get(terms);
+      if (!row) continue;
+      // The lines of rows and collections bear names too.
+      const entry = await entryAt(client, line.position, trying);
+      if (!("action" in entry) || entry.action.operation.kind !== "transfer") continue;
+      sought.delete(terms);
+      if (!(await isLeftToTheLedger(client, payer, row, trying))) paid.set(terms, line);
+    }
+  }
+  for (const [place, { recipient, amount, reference }] of rows.entries()) {
+    const line = paid.get(termsOf(recipient, amount, reference));
+    if (line) found.set(place, line);
+  }
+  return found;
+}
+
+/** It has a later record of those terms, or the row goes to a debt. */
+async function isLeftToTheLedger(client: Client, payer: bigint, row: Row, trying: Trying): Promise<boolean> {
+  const { recipient: creditor, amount, reference: name = "" } = row;
+  const mark = requestMark({ kind: "request", creditor, amount, name, made: 0n });
+  if ((await client.readNewest([queries.entry(REQUESTS, payer, mark)], trying))[0]?.value) return true;
+  return (await duesAt(client, payer, creditor, trying).payable()).some((due) => isSameName(due.name, name));
 }

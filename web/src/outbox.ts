@@ -8,7 +8,7 @@ import { isSameDebt } from "./debt.ts";
 import { type Due, duesAt, paymentOfDue } from "./dues.ts";
 
 import { pause, type Trying } from "./failover.ts";
-import type { Member } from "./member.ts";
+import type { Member, Signing } from "./member.ts";
 
 import { LooksLikeRent, meaningOfPayment } from "./offers.ts";
 import { asSearched, isOfVersion1, paymentOfOldRequest } from "./old-requests.ts";
@@ -180,7 +180,7 @@ export class Outbox {
   async send(
     asked: Operation,
     after?: Paid,
-    { besideRent, isPublic }: Sending = {},
+    { besideRent, isPublic, lastLook }: Sending & Pick<Signing, "lastLook"> = {},
   ): Promise<{ readonly settled: Promise<Errand> }> {
     const operation =
       asked.kind === "payDebt" ? await this.member.asUnderstood(asked, this.options).catch(notSent) : asked;
@@ -196,7 +196,7 @@ export class Outbox {
         : await this.#searched(operation, after);
     for (const action of this.stored()) this.member.reserve(action);
     const signed = isPublic ? plain : await this.#sealedUnlessAName(plain).catch(notSent);
-    const action = await this.member.sign(signed, this.options).catch(notSent);
+    const action = await this.member.sign(signed, { ...this.options, lastLook }).catch(notSent);
     // Signing waits for a node, and meanwhile another tab or process may have done the same.
     await this.store.add(idOf(action), toHex(Action.encode(action)), () => this.#requireNew(operation, after, due));
     // A refusal stays until it is dismissed. It may have come only now.

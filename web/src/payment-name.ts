@@ -14,5 +14,8 @@ export const foldName = (name: string) =>
 
 export const isSameName = (one: string, other: string) => foldName(one) === foldName(other);
 
+/** A run that is called so has its payer's word that the statement was searched for what older versions lost. */
+export const isChecked = (name: string) => foldName(name).endsWith("(checked)");
+
 /** By way of capitals, so that ß is ss. */
 const small = (letter: string) => letter.normalize("NFKD").toLowerCase().toUpperCase().toLowerCase();

@@ -124,8 +124,14 @@ export class Verifier {
   /** As far as it knows. A network that was founded in that version or a later one always had. */
   hadReachedBefore(version: bigint, time: bigint): boolean {
     if (!this.#genesis || this.#genesis.roster.version >= version) return this.#genesis !== undefined;
+    return (this.lastTimeBefore(version) ?? time) < time;
+  }
+
+  /** That of the last block under an older version, if the network had one and has left it. */
+  lastTimeBefore(version: bigint): bigint | undefined {
+    if (!this.#genesis || this.#genesis.roster.version >= version) return undefined;
     const last = this.#changes.findIndex((_, at) => this.roster(BigInt(at + 1)).version >= version);
-    return last >= 0 && (this.#endOf(last) as Header).time < time;
+    return last < 0 ? undefined : (this.#endOf(last) as Header).time;
   }
 
   hadLeftVersion1Before(time: bigint): boolean {

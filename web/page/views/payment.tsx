@@ -1,6 +1,7 @@
 /** The review of one payment of the member's own, however it began. */
 import type { ComponentChildren } from "preact";
 import {
+  type Account,
   collectionOfDue,
   type Debt,
   type Due,
@@ -10,8 +11,6 @@ import {
   isSameName,
   type Line,
   meaningOfPayment,
-  NoAnswer,
-  NotSent,
   type Operation,
   type Paid,
   type PayDebt,
@@ -52,7 +51,7 @@ interface Plan {
   /** A payment of a link's amount since the link was made. */
   readonly sinceMade?: Line;
   /** For when the member confirms, which may be long after the review. */
-  readonly check?: () => Promise<void>;
+  readonly lastLook?: (account: Account) => Promise<void>;
 }
 
 /** A payment by hand, or of a link. Its reference may name a debt. Otherwise the member is asked, if they owe the payee anything. */
@@ -167,8 +166,11 @@ const detailsOf = ({ reference, isSealed, note, warnings }: Plan): ComponentChil
 ];
 
 async function send({ outbox, contacts }: Session, payee: Payee, plan: Plan): Promise<void> {
-  await plan.check?.().catch((error) => Promise.reject(error instanceof NoAnswer ? new NotSent(error) : error));
-  await outbox.send(plan.operation, plan.after, { besideRent: true, isPublic: !plan.isSealed });
+  await outbox.send(plan.operation, plan.after, {
+    besideRent: true,
+    isPublic: !plan.isSealed,
+    lastLook: plan.lastLook,
+  });
   if (payee.card) contacts.keep(payee.account, payee.card);
 }
 
@@ -226,6 +228,16 @@ async function paymentLike(own: Governed, payee: Payee, { amount, reference }: T
   return { same, asMuch: alike[0], doubt: lines ? doubt : NO_STATEMENT };
 }
 
+/** The ledger keeps no record of a payment by hand, and holds none against one. So only the statement shows what was paid since the review. */
+function unlessPaidSince(own: Governed, payee: Payee, terms: Terms, since: bigint, shown: Line | undefined) {
+  return async ({ lines }: Account) => {
+    if (lines.position === own.record.lines.position) return;
+    const { same } = await paymentLike(await own.session.read(own.account), payee, terms, since);
+    if (same && same.position !== shown?.position)
+      throw new RangeError(`The very same has been paid meanwhile, on ${when(same.time)}.`);
+  };
+}
+
 const repeatWords = ({ time, position }: Paid) =>
   `You have paid the very same already: on ${when(time)}, at position ${position}. Go on only if you mean to pay a second time.`;
 
@@ -249,6 +261,7 @@ async function planTransfer(own: Governed, payee: Payee, terms: Terms, since: bi
     warnings: [earlier ? repeatWords(earlier) : doubt],
     isRepeat: earlier !== undefined,
     after,
+    lastLook: unlessPaidSince(own, payee, terms, since, same),
   };
 }
 
@@ -273,12 +286,16 @@ async function planLink(own: Governed, payee: Payee, terms: Terms): Promise<Plan
     isRepeat: earlier !== undefined,
     after: old,
     sinceMade: since > 0n ? asMuch : undefined,
-    // The ledger refuses a second payment of the link. But it keeps no record of one by hand, which only the statement shows.
-    async check() {
-      if (await book.hasPaid(request)) return;
-      const { same: byHand } = await paymentLike(await session.read(account), payee, terms, since);
-      if (byHand && byHand.position !== same?.position)
-        throw new RangeError(`Nothing was sent: the very same has been paid meanwhile, on ${when(byHand.time)}.`);
-    },
+    // The ledger itself refuses a second payment of the link.
+    lastLook: (now) =>
+      unlessPaidSince(
+        own,
+        payee,
+        terms,
+        since,
+        same,
+      )(now).catch(async (error) => {
+        if (!(await book.hasPaid(request))) throw error;
+      }),
   };
 }

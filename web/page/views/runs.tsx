@@ -12,6 +12,7 @@ import {
   queries,
   type Row,
   RunRefused,
+  rowsPaidInVersion1,
   runAsKnown,
   spendable,
   unpaidRows,
@@ -28,6 +29,7 @@ import {
   counted,
   credits,
   figure,
+  inDoubtWords,
   progressWords,
   setbackWords,
   whyLeftOut,
@@ -107,6 +109,11 @@ export function ApproveRun({ session, account }: Governed) {
     }
     const stray = run.rows.find(({ recipient }) => recipient >= accountCount);
     if (stray) throw new RangeError(`There is no account ${accountName(stray.recipient)}.`);
+    if (!known) {
+      const { client, once } = session.connection;
+      const paid = await rowsPaidInVersion1(client, account, { value: record, time: treasury.time }, run, once);
+      if (paid.size > 0) throw new RangeError(inDoubtWords([...paid.keys()]));
+    }
     const mandate = {
       kind: "forRun",
       key: access.keys[0] as Uint8Array,

@@ -42,6 +42,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -219,6 +220,25 @@ class Version1NetworksTest {
         assertThatThrownBy(() -> outbox.perform(paying.apply("eggs").againAfter(paidAt)))
                 .isInstanceOf(OutboxException.class);
         assertThat(balanceOf("bob")).isEqualTo(bob + 50);
+    }
+
+    @Test
+    void norByARowUntilItsPayerSaysThatItIsOwedAnew() throws Exception {
+        resume(Moment.STOPPED);
+        long bob = balanceOf("bob");
+        Files.writeString(folder.resolve("bills.csv"), "account,credits,reference\n1-95,25,Milk\n1-95,25,EGGS\n");
+        Files.writeString(folder.resolve("others.csv"), "account,credits,reference\n1-95,24,Eggs\n1-95,25,\n");
+
+        assertThat(refused("pay @bills.csv --run bills --as alice"))
+                .contains("under version 1", "line 3: 25 credits was paid to 1-95", "(checked)")
+                .doesNotContain("line 2");
+        assertThat(refused("mandate run @bills.csv --run bills --as-well --as alice"))
+                .contains("under version 1");
+        assertThat(balanceOf("bob")).isEqualTo(bob);
+
+        commons("pay @others.csv --run others --as alice");
+        commons("pay @bills.csv --run bills(checked) --as alice");
+        assertThat(balanceOf("bob")).isEqualTo(bob + 49 + 50);
     }
 
     @TestFactory

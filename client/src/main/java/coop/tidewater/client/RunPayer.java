@@ -1,6 +1,7 @@
 package coop.tidewater.client;
 
 import coop.tidewater.client.payments.Version1Forms;
+import coop.tidewater.client.payments.Version1Rows;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
@@ -73,6 +74,7 @@ public final class RunPayer {
     private final SigningKey key;
     private PaymentRun run;
     private boolean isBesideRent;
+    private boolean hasSearchedVersion1;
 
     public RunPayer(LedgerClient client, long payer, SigningKey key, PaymentRun run) {
         this.client = client;
@@ -151,7 +153,8 @@ public final class RunPayer {
      * The run as the ledger has it, or as it will begin, once it is checked that the rest can be paid.
      *
      * @throws RunRefusedException if the name is bound to other rows, a recipient does not exist, or the funds or a treasury's mandate would run out.
-     *     Or, as <em>mandate exists</em>, if a row of a new run goes to a creditor and names none of those debts. A treasury's officers have answered that
+     *     Or, as <em>mandate exists</em>, if a row of a new run goes to a creditor and names none of those debts. A treasury's officers have answered that.
+     *     Or, as <em>cannot tell</em>, if one may repeat a request of {@linkplain Version1Rows version 1}
      */
     public RunRecord check() {
         // The balance is read first: a batch that is paid between the two reads then only leaves more to spare.
@@ -185,6 +188,13 @@ public final class RunPayer {
         }
         if (Cards.of(client, rows.get(highest).recipient()).join().value().isEmpty()) {
             throw new RunRefusedException(Verdict.NO_SUCH_ACCOUNT, highest, record, account.block());
+        }
+        if (record.paidRows() == 0 && !hasSearchedVersion1) {
+            SortedMap<Integer, StatementLine> paid = new Version1Rows(client, payer).in(run, account);
+            if (!paid.isEmpty()) {
+                throw new RunRefusedException(Verdict.CANNOT_TELL, paid.firstKey(), record, account.block());
+            }
+            hasSearchedVersion1 = true;
         }
         return record;
     }

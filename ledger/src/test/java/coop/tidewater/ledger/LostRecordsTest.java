@@ -21,7 +21,6 @@ import coop.tidewater.protocol.tree.Sorts;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What older versions recorded holds after the upgrade. What they lost is paid only on the word that the statement was searched. */
 class LostRecordsTest extends TenantAndLandlord {
@@ -337,15 +336,5 @@ class LostRecordsTest extends TenantAndLandlord {
                     .containsExactly(CANNOT_TELL, DONE, ALREADY_PAID, ALREADY_PAID);
         }
         assertThat(byNewRequest("No. 1")).isEqualTo(DONE);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "bug-k-17: version 1 paid a request by a plain transfer",
-            withExceptions = AssertionError.class)
-    void aRowDoesNotRepeatWhatVersion1SignedForARequest() {
-        perform(TENANT, new Operation.PayRequest(LANDLORD, 1, "No. 0", 0).transfer());
-
-        assertThat(byRow("Bills", 1, "No. 0")).isNotEqualTo(DONE);
     }
 }

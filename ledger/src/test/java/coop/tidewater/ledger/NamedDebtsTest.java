@@ -26,10 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payment that names its debt, and what is paid of it, is made once from any number of devices. */
 class NamedDebtsTest extends TenantAndLandlord {
@@ -302,7 +302,7 @@ class NamedDebtsTest extends TenantAndLandlord {
         assertThat(links).map(this::byLink).containsOnly(Verdict.REQUEST_TOO_OLD, ALREADY_PAID);
         assertThat(links)
                 .map(link -> perform(TENANT, new Operation.PayRequest(LANDLORD, 1, link.name(), link.madeSecond())))
-                .containsOnly(Verdict.REQUEST_TOO_OLD, ALREADY_PAID);
+                .containsOnly(ALREADY_PAID);
     }
 
     @Test
@@ -315,8 +315,10 @@ class NamedDebtsTest extends TenantAndLandlord {
             byLink(newLink("No. " + later, 1));
         }
 
-        assertThat(Town.list(ledger, Sorts.PAID_LINKS, TENANT, new PaidLink(0, 0))).hasSize(100);
-        assertThat(List.of(byRow("Bills", 1, "Order 17"), byNewRequest("order 17"))).containsOnly(ALREADY_PAID);
+        assertThat(Town.list(ledger, Sorts.PAID_LINKS, TENANT, new PaidLink(0, 0)))
+                .hasSize(100);
+        assertThat(List.of(byRow("Bills", 1, "Order 17"), byNewRequest("order 17")))
+                .containsOnly(ALREADY_PAID);
         assertThat(byLink(newLink("Order 17", 1))).isEqualTo(DONE);
     }
 
@@ -326,11 +328,24 @@ class NamedDebtsTest extends TenantAndLandlord {
         Debt.Request earlier = newLink("Eggs", 1);
         passDays(1);
         Debt.Request unnamed = newLink("", 1);
-        assertThat(Stream.of(newLink("Eggs", 1), earlier, unnamed).map(this::byLink)).containsOnly(DONE);
+        assertThat(Stream.of(newLink("Eggs", 1), earlier, unnamed).map(this::byLink))
+                .containsOnly(DONE);
 
         assertThat(Town.list(ledger, Sorts.REQUESTS, TENANT)).containsOnlyKeys(earlier.mark());
-        assertThat(perform(TENANT, new Operation.PayRequest(LANDLORD, 1, "", unnamed.madeSecond())))
-                .isEqualTo(ALREADY_PAID);
+        var byItsTerms = new Operation.PayRequest(LANDLORD, 1, "", unnamed.madeSecond());
+        assertThat(perform(TENANT, byItsTerms)).isEqualTo(ALREADY_PAID);
+        passDays(401);
+        IntStream.range(0, 100).forEach(later -> byLink(newLink("No. " + later, 1)));
+        assertThat(perform(TENANT, byItsTerms)).isEqualTo(Verdict.REQUEST_TOO_OLD);
+    }
+
+    /** A limit: the second of each pair is the same bytes as a payment that is meant. Only clients can ask. */
+    @Test
+    void aTransferNamesNoLinkSoNeitherStopsTheOther() {
+        passDays(1);
+        assertThat(List.of(byHand(1, "Eggs"), byLink(newLink("Eggs", 1)))).containsOnly(DONE);
+        assertThat(List.of(byLink(newLink("Milk", 1)), byHand(1, "Milk"))).containsOnly(DONE);
+        assertThat(List.of(byHand(1, "Dues"), byRow("Bills", 1, "Dues"))).containsOnly(DONE);
     }
 
     @Test

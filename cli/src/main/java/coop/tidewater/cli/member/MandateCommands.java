@@ -128,6 +128,7 @@ public final class MandateCommands {
                     });
             if (begun.isEmpty()) {
                 var review = new RunReview(session, voting.ward(), sheet, run);
+                review.requireNoneOfVersion1();
                 review.requireNoRepeats(options.wishFor(sheet).asWell());
                 review.requireNoDebts(voting.acting().isBesideRent());
             }

@@ -6,12 +6,17 @@ import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.RunRepeats;
+import coop.tidewater.client.payments.Version1Rows;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.SealedReference;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,6 +44,20 @@ public record RunReview(Session session, long payer, Sheet sheet, PaymentRun run
         }
     }
 
+    public void requireNoneOfVersion1() {
+        SortedMap<Integer, StatementLine> paid = new Version1Rows(session.client(), payer)
+                .in(run, session.client().readNewest(new Query.OfAccount(payer)).join());
+        if (!paid.isEmpty()) {
+            throw new CommandException("nothing was sent, because rows of " + sheet.file()
+                    + " may repeat requests that were paid under version 1:"
+                    + paid.entrySet().stream()
+                            .map(each -> "\n  " + paidWords(each))
+                            .collect(Collectors.joining())
+                    + "\nTake out those that are paid. If the others are owed anew, end the run's name with '"
+                    + PaymentName.CHECKED + "'");
+        }
+    }
+
     static String besideDebts(Session session, long payer, Operation.Transfer row) {
         return "this may be for something that is owed to that payee, and would not count as that."
                 + ClaimWords.ofOffers(
@@ -57,15 +76,8 @@ public record RunReview(Session session, long payer, Sheet sheet, PaymentRun run
         if (found.isEmpty()) {
             return Optional.empty();
         }
-        Stream<String> paid = found.paidBefore().entrySet().stream()
-                .limit(MAX_LISTED)
-                .map(each -> "line %d: %s was paid to %s on %s%s"
-                        .formatted(
-                                lineOf(each.getKey()),
-                                session.unit().format(each.getValue().amount()),
-                                AccountName.of(each.getValue().counterparty()),
-                                Words.time(each.getValue().timeMillis()),
-                                nameOf(each.getValue())));
+        Stream<String> paid =
+                found.paidBefore().entrySet().stream().limit(MAX_LISTED).map(this::paidWords);
         Stream<String> twice = found.twice().entrySet().stream()
                 .limit(MAX_LISTED)
                 .map(each ->
@@ -77,6 +89,16 @@ public record RunReview(Session session, long payer, Sheet sheet, PaymentRun run
                         found.paidBefore().size(),
                         found.twice().size())
                 + Stream.concat(paid, twice).map(line -> "\n  " + line).collect(Collectors.joining()));
+    }
+
+    private String paidWords(Map.Entry<Integer, StatementLine> each) {
+        return "line %d: %s was paid to %s on %s%s"
+                .formatted(
+                        lineOf(each.getKey()),
+                        session.unit().format(each.getValue().amount()),
+                        AccountName.of(each.getValue().counterparty()),
+                        Words.time(each.getValue().timeMillis()),
+                        nameOf(each.getValue()));
     }
 
     private static String nameOf(StatementLine line) {

@@ -98,7 +98,10 @@ public final class Outbox {
 
     /** Gives the first of them. Another program may have signed with the ledger's next number, and not have its receipt yet. */
     public long reserveNumbers(long account, SigningKey key, int count) throws IOException {
-        long free = client.member(account, key).join().nextNumber();
+        return reserveFrom(account, client.member(account, key).join().nextNumber(), count);
+    }
+
+    private long reserveFrom(long account, long free, int count) throws IOException {
         afterReading.run();
         return folder.reserveNumbers(account, free, count);
     }
@@ -127,10 +130,10 @@ public final class Outbox {
                 // A receipt is saved with the rosters of its time, which come with a node's answer.
                 return settle(last.get().action(), intent).orElseThrow();
             }
-            Operation operation = newAfter(last, intent);
+            Repeats.Decision decision = newAfter(last, intent);
             Action action;
             try {
-                action = sign(intent, operation);
+                action = sign(intent, decision);
             } catch (CompletionException e) {
                 boolean isKeyGone =
                         e.getCause() instanceof LedgerException cause && cause.code() == Problem.Code.WRONG_KEY;
@@ -253,8 +256,11 @@ public final class Outbox {
         }
     }
 
-    private Action sign(Intention intent, Operation operation) throws IOException {
-        long number = reserveNumbers(intent.account(), intent.key(), 1);
+    private Action sign(Intention intent, Repeats.Decision decision) throws IOException {
+        Operation operation = decision.operation();
+        long number = decision.freeNumber().isPresent()
+                ? reserveFrom(intent.account(), decision.freeNumber().getAsLong(), 1)
+                : reserveNumbers(intent.account(), intent.key(), 1);
         // A link that is paid once more keeps its plain name.
         Operation signed = operation instanceof Operation.Transfer transfer
                         && intent.operation() instanceof Operation.Transfer
@@ -278,14 +284,14 @@ public final class Outbox {
                 .seal(transfer.recipient(), transfer.amount(), opening, otherNames.get());
     }
 
-    private Operation newAfter(Optional<Sent> last, Intention intent) {
+    private Repeats.Decision newAfter(Optional<Sent> last, Intention intent) {
         client.readAs(intent.account(), intent.key());
         PaymentPlan plan = PaymentPlan.of(client, intent.account(), intent.operation(), intent.isPartSeen());
-        Operation operation = new Repeats(client, folder, intent, plan).after(last, heedsOtherDevices);
+        Repeats.Decision decision = new Repeats(client, folder, intent, plan).after(last, heedsOtherDevices);
         if (!plan.undecided().isEmpty() && !intent.isBesideRent()) {
             throw new OutboxException(new OutboxException.LooksLikeRent(plan.undecided()));
         }
-        return operation;
+        return decision;
     }
 
     private Sent sendInPlaceOf(List<Action> spent, Action own, Intention intent) throws IOException {

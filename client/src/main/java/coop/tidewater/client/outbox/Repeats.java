@@ -24,10 +24,16 @@ import java.util.concurrent.TimeUnit;
 /** Tells whether an action would do once more what is done already, by this folder or by another device. */
 record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, PaymentPlan plan) {
     /**
+     * @param freeNumber the account's next one before its statement was searched. A payment that the search has missed was signed
+     *     with that number too, so the ledger applies only one of the two
+     */
+    record Decision(Operation operation, OptionalLong freeNumber) {}
+
+    /**
      * What to sign, once it is checked that the intent knows of the newest equal action. A call that has made an action cannot name it,
      * so no repeat of that call passes here. The ledger pays a request once, so one that is meant once more goes as a plain transfer.
      */
-    Operation after(Optional<Sent> lastEqual, boolean heedsOtherDevices) {
+    Decision after(Optional<Sent> lastEqual, boolean heedsOtherDevices) {
         Optional<Sent> last = lastEqual.filter(done -> plan.mayRepeat(
                 done.action().operation(), done.receipt().block().header().timeMillis()));
         Operation operation = plan.toSign();
@@ -45,8 +51,22 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
             }
             operation = isUnguarded ? request.transfer() : Version1Forms.searched(operation, client.verifier());
         }
-        if (paid.isEmpty()) {
-            paid = paidElsewhere(last.map(own -> own.receipt().position()).orElse(0L), operation, heedsOtherDevices);
+        OptionalLong freeNumber = OptionalLong.empty();
+        if (paid.isEmpty() && EqualPayments.termsOf(operation).isPresent()) {
+            long payer = operation
+                    .credit(intent.account())
+                    .map(Operation.Credit::payer)
+                    .orElse(intent.account());
+            if (payer != intent.account() || operation instanceof Operation.PayFrom) {
+                paid = paidByOtherOfficers(payer, operation);
+            } else if (heedsOtherDevices) {
+                long free = client.member(intent.account(), intent.key()).join().nextNumber();
+                boolean namesItsPart =
+                        operation instanceof Operation.PayDebt asked && asked.debt() instanceof Debt.Claimed;
+                freeNumber = namesItsPart ? OptionalLong.empty() : OptionalLong.of(free);
+                paid = paidByOtherDevices(
+                        last.map(own -> own.receipt().position()).orElse(0L), operation);
+            }
         }
         if (paid.isPresent()) {
             if (!intent.again().equals(OptionalLong.of(paid.get().position()))) {
@@ -60,7 +80,7 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
             throw new OutboxException(
                     new OutboxException.NothingToRepeat(intent.again().getAsLong()));
         }
-        return operation;
+        return new Decision(operation, freeNumber);
     }
 
     private Optional<Operation.PayRequest> ownLink() {
@@ -106,23 +126,7 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
                 .filter(line -> line.position() > own.map(Receipt::position).orElse(0L));
     }
 
-    private Optional<StatementLine> paidElsewhere(long after, Operation toSign, boolean heedsOtherDevices) {
-        long payer =
-                toSign.credit(intent.account()).map(Operation.Credit::payer).orElse(intent.account());
-        if (EqualPayments.termsOf(toSign).isEmpty()) {
-            return Optional.empty();
-        }
-        if (payer != intent.account() || toSign instanceof Operation.PayFrom) {
-            // No folder knows what other officers have paid, and a late one would begin a vote on the next part.
-            boolean isOpenToRepeats = plan.meant().isPresent()
-                    && plan.naming() != PaymentPlan.Naming.PART
-                    && Version1Forms.versionOf(client.verifier()) > Version.THIRD;
-            return isOpenToRepeats ? ofTreasury(payer, toSign) : Optional.empty();
-        }
-        if (!heedsOtherDevices) {
-            return Optional.empty();
-        }
-        client.member(intent.account(), intent.key()).join(); // It explains a key that is not the account's.
+    private Optional<StatementLine> paidByOtherDevices(long after, Operation toSign) {
         EqualPayments own = statementOf(intent.account());
         try {
             return own.recentTwinOf(toSign, after, plan, folder::openingOf);
@@ -131,7 +135,14 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
         }
     }
 
-    private Optional<StatementLine> ofTreasury(long treasury, Operation asked) {
+    /** No folder knows what they have paid, and a late officer would begin a vote on the next part. */
+    private Optional<StatementLine> paidByOtherOfficers(long treasury, Operation asked) {
+        boolean isOpenToRepeats = plan.meant().isPresent()
+                && plan.naming() != PaymentPlan.Naming.PART
+                && Version1Forms.versionOf(client.verifier()) > Version.THIRD;
+        if (!isOpenToRepeats) {
+            return Optional.empty();
+        }
         try {
             return statementOf(treasury).recentTwinOf(asked, 0, plan, _ -> Optional.empty());
         } catch (CompletionException failure) {

@@ -21,7 +21,7 @@ import java.util.function.LongPredicate;
  */
 public final class Version1Forms {
     /** For a requester's clock, and for a transfer that was on its way at the move. */
-    private static final long SLACK_SECONDS = 24 * 3600;
+    static final long SLACK_SECONDS = 24 * 3600;
 
     private Version1Forms() {}
 

@@ -66,7 +66,11 @@ final class BatchRows {
 
     /** Another row does not count, since next month's wage may have the same terms. */
     private boolean hasPaidARequestLike(Debt.Request terms) {
-        return settlements.requests().termsOf(payer, terms).filter(paid -> !paid.byRow()).isPresent();
+        return settlements
+                .requests()
+                .termsOf(payer, terms)
+                .filter(paid -> !paid.byRow())
+                .isPresent();
     }
 
     List<Operation.Transfer> payable() {
