@@ -15,6 +15,19 @@ groups:
         annotations:
           summary: "The node has halted. Its log and 'commons status' say why. Keep the data folder."
 
+      - alert: CommonsThreadStuck
+        expr: commons_threads_stuck > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A working thread is stuck, and /health names it. Check the disks, and restart the node."
+
+      - alert: CommonsLogNotRead
+        expr: increase(commons_stderr_dropped_lines_total[10m]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "Nothing reads the node's standard error, so lines of its log are lost."
+
       - alert: CommonsForgeryVouchedFor
         expr: commons_spot_check_forgeries_total > 0
         labels: {severity: page}
@@ -60,7 +73,21 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "The node will pause when the disk is full. Make room, or lower the setting 'history'."
+          summary: "The disk of {{ $labels.folder }} is nearly full. The node will then pause, or keep no new shards. Make room, or lower the setting 'history'."
+
+      - alert: CommonsDiskNotWritable
+        expr: commons_disk_writable == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The node cannot write in its folder {{ $labels.folder }}. Check that the disk is mounted, and the unit's ReadWritePaths."
+
+      - alert: CommonsLedgerWritesStall
+        expr: rate(commons_ledger_write_stall_seconds_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "The ledger's disk is too slow for this load."
 
       - alert: CommonsNodeLags
         expr: commons_network_height - commons_certified_height > 100
@@ -88,7 +115,7 @@ groups:
         for: 10m
         labels: {severity: warn}
         annotations:
-          summary: "The node spends a quarter of its time collecting garbage. Raise -Xmx."
+          summary: "The node spends a quarter of its time collecting garbage. Give it more memory, and above 8 GB raise -Xmx."
 
       - alert: CommonsQuotaNearlySpent
         expr: commons_quota_used_bytes / commons_quota_limit_bytes > 0.85

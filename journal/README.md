@@ -349,6 +349,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Version 4
 
+- [Operation](v4-faults-in-operation.md) A stuck log, redialling, a small MTU, BBR, disks, memory limits, and jblst
 - [bug](bug-v4-notifications-came-back-on.md) Notifications came back on after they were turned off
 - [v4-compartments](v4-compartments.md) A voter outside a private space reads their poll, and nothing beside it
 - [ci](v4-ci.md) CI from one queue

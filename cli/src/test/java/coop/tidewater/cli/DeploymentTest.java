@@ -3,7 +3,10 @@ package coop.tidewater.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import coop.tidewater.cli.doctor.DiskChecks;
+import coop.tidewater.node.config.Disks;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
@@ -25,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
 import java.util.Set;
@@ -270,6 +274,41 @@ class DeploymentTest {
     }
 
     @Test
+    void aDiskOfShardsIsCheckedAndMeasuredByItself() throws IOException {
+        Path other = Path.of("/dev/shm");
+        assumeTrue(Files.isWritable(other) && !Files.getFileStore(other).equals(Files.getFileStore(network.folder)));
+        network.stopFirst();
+        Path shards = network.config().dataFolder().resolve("shards");
+        if (Files.exists(shards)) {
+            Files.move(shards, network.folder.resolve("former-shards"));
+        }
+        Path disk = Files.createTempDirectory(other, "shards");
+        Files.createSymbolicLink(shards, disk);
+        String doctor = "doctor " + network.files.configFile();
+        try {
+            network.startFirst();
+            assertThat(get("/metrics"))
+                    .contains("commons_disk_free_bytes{folder=\"data\"}", "commons_disk_free_bytes{folder=\"shards\"}")
+                    .contains("commons_disk_writable{folder=\"shards\"} 1")
+                    .doesNotContain("commons_disk_free_bytes{folder=\"ledger\"}");
+            assertThat(DiskChecks.worthALine(Disks.of(network.config())))
+                    .map(Disks.Folder::name)
+                    .containsExactly("data", "shards");
+        } finally {
+            Files.delete(shards);
+            Files.createSymbolicLink(shards, other.resolve("not-mounted/shards"));
+            try (Stream<Path> files = Files.walk(disk)) {
+                files.sorted(Comparator.reverseOrder())
+                        .forEach(file -> file.toFile().delete());
+            }
+        }
+
+        assertThat(get("/metrics"))
+                .contains("commons_disk_writable{folder=\"shards\"} 0", "commons_disk_free_bytes{folder=\"shards\"} 0");
+        assertThat(network.fails(doctor)).containsPattern("FAIL +disk +cannot write in .*shards");
+    }
+
+    @Test
     void theDoctorNamesWhatIsWrong() throws IOException {
         String doctor = "doctor " + network.files.configFile();
         network.succeeds("pay bob 1 --as alice");
@@ -280,6 +319,8 @@ class DeploymentTest {
                         "the newest block",
                         "3 of 3 take calls",
                         "can lose 1 more",
+                        "GB of memory",
+                        "no path to a peer was found to lose long packets",
                         network.config().listen().port() + " answers");
 
         Path config = network.files.configFile();

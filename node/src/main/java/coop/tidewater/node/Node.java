@@ -24,6 +24,7 @@ import coop.tidewater.node.runtime.RealEffects;
 import coop.tidewater.node.runtime.ReplicaHost;
 import coop.tidewater.node.runtime.ReplicaLoop;
 import coop.tidewater.node.runtime.Threads;
+import coop.tidewater.node.runtime.Watchdog;
 import coop.tidewater.node.signatures.KeySigner;
 import coop.tidewater.node.signatures.SignaturePool;
 import coop.tidewater.node.signatures.SpotChecker;
@@ -175,7 +176,7 @@ public final class Node implements AutoCloseable {
 
         int helpers = Math.max(1, platform.cores() - 2);
         // On the log's thread, so that what waits to be spilled is bounded by the log's backlog.
-        Executor logThread = threads.start("log");
+        Executor logThread = threads.start("log", Watchdog.BRIEF);
         var spill = new PayloadSpill(data.spilledPayloads(), PayloadSpill.HEAP_BYTES, logThread);
         var log = new LogWriter(
                 recovery.log(),

@@ -1,8 +1,11 @@
 package coop.tidewater.node;
 
+import coop.tidewater.ledger.tree.MemoryBudget;
+import coop.tidewater.node.config.Disks;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.node.runtime.LogLimiter;
+import coop.tidewater.node.runtime.QueuedLog;
 import coop.tidewater.node.runtime.SystemClock;
 import coop.tidewater.node.startup.WaitForTheMove;
 import java.nio.file.Path;
@@ -47,11 +50,13 @@ public final class NodeProcess {
             System.setProperty("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
         }
         System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+        System.getProperties()
+                .putIfAbsent("io.netty.maxDirectMemory", String.valueOf(MemoryBudget.OF_THIS_PROCESS.socketBytes()));
+        QueuedLog.install(Logger.getLogger(""));
         LogLimiter.install(Logger.getLogger(""), new SystemClock(0)::nowMillis);
         NodeConfig config = NodeConfig.read(configFile);
         WaitForTheMove.ifNeeded(config, isRestored);
-        var supervisor =
-                new Supervisor(config, isRestored, tap, config.dataFolder().toFile()::getUsableSpace);
+        var supervisor = new Supervisor(config, isRestored, tap, Disks.of(config)::freeBytesToRun);
         while (true) {
             LockSupport.parkNanos(TEND_INTERVAL.toNanos());
             supervisor.tend();

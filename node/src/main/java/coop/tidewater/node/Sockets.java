@@ -12,14 +12,17 @@ import coop.tidewater.node.cleanup.FoundingSweeper;
 import coop.tidewater.node.cleanup.KeySweeper;
 import coop.tidewater.node.cleanup.SetAsideSweeper;
 import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.Disks;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.RetiredKeys;
+import coop.tidewater.node.metrics.DiskWatch;
 import coop.tidewater.node.metrics.Metrics;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.node.rescue.GivenUpSweeper;
 import coop.tidewater.node.rescue.LockSweeper;
 import coop.tidewater.node.runtime.ReplicaLoop;
 import coop.tidewater.node.runtime.Threads;
+import coop.tidewater.node.runtime.Watchdog;
 import coop.tidewater.node.startup.Warmup;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.roster.Committee;
@@ -33,6 +36,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** A real node's links to its peers and its API, with the metrics and the chores that run beside them. */
 public final class Sockets implements Connections {
@@ -107,7 +112,9 @@ public final class Sockets implements Connections {
         Host host = node.host();
         var metrics = new Metrics(registry);
         metrics.watchLinks(mesh().traffic());
-        metrics.watchHealth(host, ledger, config.dataFolder());
+        metrics.watchHealth(host, ledger);
+        Disks disks = Disks.of(config);
+        metrics.watch(disks, config.dataFolder());
         metrics.watch(running.effects(), running.replica().counters(), ledger);
         metrics.watch(running.spotChecker());
         metrics.watch(running.effects().history());
@@ -123,8 +130,25 @@ public final class Sockets implements Connections {
         GivenUpSweeper.of(config.dataFolder(), ledger, new ListedArchives(ledger, host.archivePasses()), host::status)
                 .forEach(sweeper::also);
         sweeper.also(new KeySweeper(new RetiredKeys(config.keyFile()), ledger, host::status));
+        sweeper.also(new DiskWatch(disks));
+        watchThreads();
         loop.start(running.replica(), node::readableHeight, mesh()::flush);
         warmup.nodeHasOpened();
+    }
+
+    private void watchThreads() {
+        Threads threads = node.threads();
+        threads.watchdog().watch("links", mesh().thread(), Watchdog.BRIEF);
+        threads.watchdog().watch("api-desk", clients.join().deskThread(), Watchdog.BRIEF);
+        Runnable tick = () -> {
+            if (!threads.isStopped()) {
+                threads.watchdog().tick();
+            }
+        };
+        long tickMillis = Watchdog.TICK.toMillis();
+        node.keep(Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("watchdog").daemon().factory()))
+                .scheduleWithFixedDelay(tick, tickMillis, tickMillis, TimeUnit.MILLISECONDS);
     }
 
     /** The replica's thread waits for its inputs by itself. */

@@ -1,5 +1,6 @@
 package coop.tidewater.cli.doctor;
 
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.node.api.http.ApiTls;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.DataFolder;
@@ -13,32 +14,25 @@ import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
 import java.net.ServerSocket;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import org.rocksdb.RocksDB;
 
 /** What the doctor can tell without the network. None of it disturbs a node that is running. */
 public record MachineChecks(NodeConfig config) {
-    private static final long GIGABYTE = 1_000_000_000;
-    private static final long MIN_FREE_BYTES = GIGABYTE;
-    private static final long ROOMY_FREE_BYTES = 20 * GIGABYTE;
-    private static final int SYNCS = 9;
-    /** Each event waits for one. */
-    private static final Duration SLOW_SYNC = Duration.ofMillis(20);
+    private static final int FULL_LOAD_CORES = 4;
+
+    /** What a machine of 8 GB has left beside its kernel. */
+    private static final long FULL_LOAD_BYTES = 7_500_000_000L;
 
     private static final Duration RENEW_WITHIN = Duration.ofDays(14);
 
@@ -103,39 +97,32 @@ public record MachineChecks(NodeConfig config) {
         return DataFolder.hasLedger(config.dataFolder()) ? Finding.warn(text) : Finding.fail(text);
     }
 
-    public Finding disk() throws IOException {
-        Path folder = config.dataFolder();
-        while (!Files.exists(folder)) {
-            folder = Objects.requireNonNull(folder.getParent());
+    /** This command's own limit, which a service's may be below. */
+    public static Finding resources(MemoryBudget memory, int cores) {
+        if (memory.shortage().isPresent()) {
+            return Finding.fail(memory.shortage().get());
         }
-        long freeBytes = Files.getFileStore(folder).getUsableSpace();
-        Duration sync = medianSync(folder);
         String text = String.format(
                 Locale.ROOT,
-                "%.1f GB free, and a sync takes %.1f ms",
-                (double) freeBytes / GIGABYTE,
-                sync.toNanos() / 1e6);
-        if (freeBytes < MIN_FREE_BYTES) {
-            return Finding.fail(text + "; make room, or lower the setting 'history'");
-        }
-        return freeBytes < ROOMY_FREE_BYTES || sync.compareTo(SLOW_SYNC) > 0
-                ? Finding.warn(text + "; a node does best with " + ROOMY_FREE_BYTES / GIGABYTE
-                        + " GB to spare and syncs under " + SLOW_SYNC.toMillis() + " ms")
+                "%d cores and %.1f GB of memory, of which the heap takes %.1f GB",
+                cores,
+                memory.limitBytes() / 1e9,
+                memory.heapBytes() / 1e9);
+        return cores < FULL_LOAD_CORES || memory.limitBytes() < FULL_LOAD_BYTES
+                ? Finding.warn(text + "; a large network needs " + FULL_LOAD_CORES + " cores and 8 GB")
                 : Finding.ok(text);
     }
 
-    private static Duration medianSync(Path folder) throws IOException {
-        Path probe = Files.createTempFile(folder, "doctor", null);
-        try (var file = FileChannel.open(probe, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {
-            var nanos = new long[SYNCS];
-            for (int i = 0; i < SYNCS; i++) {
-                long startNanos = System.nanoTime();
-                file.write(ByteBuffer.allocate(4096));
-                file.force(false);
-                nanos[i] = System.nanoTime() - startNanos;
-            }
-            Arrays.sort(nanos);
-            return Duration.ofNanos(nanos[SYNCS / 2]);
+    /** @param allowed the system's list of the algorithms that any program may choose */
+    public static Finding congestionControl(Path allowed) throws IOException {
+        if (!Files.exists(allowed)) {
+            return Finding.ok("this system does not say which congestion control it offers");
+        }
+        try (var names = Files.newBufferedReader(allowed)) {
+            return List.of(names.readAllAsString().strip().split(" ")).contains("bbr")
+                    ? Finding.ok("links to peers use BBR")
+                    : Finding.warn(
+                            "BBR is not offered, so catching up is slower on long links: run 'modprobe tcp_bbr'");
         }
     }
 

@@ -6,6 +6,7 @@ import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.Reading;
+import coop.tidewater.client.transport.HttpGet;
 import coop.tidewater.client.transport.NameLookup;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.DataFolder;
@@ -44,6 +45,7 @@ public record NetworkChecks(
 
     private static final Duration MAX_BEHIND = Duration.ofSeconds(2);
     private static final int MAX_NAMED_PEERS = 10;
+    private static final int MAX_HEALTH_BYTES = 1 << 16;
 
     /** Asks those nodes, and the configured one. */
     public static NetworkChecks ask(NodeConfig config, Genesis genesis, List<Endpoint> others) {
@@ -101,6 +103,10 @@ public record NetworkChecks(
         }
         if (own.phase() == NodeStatus.Phase.HALTED) {
             return Finding.fail("it has HALTED: " + own.reason());
+        }
+        if (HttpGet.from(OwnNode.endpoint(config), "/health", MAX_HEALTH_BYTES, FOR_A_FIRST_ANSWER)
+                .isEmpty()) {
+            return Finding.fail("it is not healthy, as when a thread is stuck. /health and its log say more");
         }
         if (own.phase() == NodeStatus.Phase.STALLED) {
             return Finding.warn("it answers reads, and gets no action ordered: " + own.reason());
@@ -162,13 +168,7 @@ public record NetworkChecks(
     /** An open port proves nothing: a peer may be unable to sign, and one that only dials out takes no call. So a node is asked. */
     public Finding peers() {
         Roster roster = roster();
-        List<String> others = roster.seats().stream()
-                .filter(seat -> seat.id() != config.id())
-                .map(seat -> config.detours().containsKey(seat.id())
-                        ? config.detours().get(seat.id()).toString()
-                        : addressOf(seat))
-                .filter(address -> !address.equals(Seat.NO_ADDRESS))
-                .toList();
+        List<String> others = peersAddresses();
         List<String> silent = others.stream()
                 .gather(Gatherers.mapConcurrent(
                         Roster.MAX_SEATS,
@@ -199,6 +199,20 @@ public record NetworkChecks(
         }
         text += ". The network can lose " + spare + " more";
         return spare > 0 && silent.isEmpty() ? Finding.ok(text) : Finding.warn(text);
+    }
+
+    private List<String> peersAddresses() {
+        return roster().seats().stream()
+                .filter(seat -> seat.id() != config.id())
+                .map(seat -> config.detours().containsKey(seat.id())
+                        ? config.detours().get(seat.id()).toString()
+                        : addressOf(seat))
+                .filter(address -> !address.equals(Seat.NO_ADDRESS))
+                .toList();
+    }
+
+    public Finding packets() {
+        return new LongPackets(config.dialFrom(), TIMEOUT).to(peersAddresses());
     }
 
     public Finding seats() throws IOException {

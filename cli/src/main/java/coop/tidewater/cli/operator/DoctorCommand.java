@@ -1,5 +1,6 @@
 package coop.tidewater.cli.operator;
 
+import coop.tidewater.cli.doctor.DiskChecks;
 import coop.tidewater.cli.doctor.Finding;
 import coop.tidewater.cli.doctor.MachineChecks;
 import coop.tidewater.cli.doctor.NetworkChecks;
@@ -7,6 +8,8 @@ import coop.tidewater.cli.options.Task;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Words;
+import coop.tidewater.ledger.tree.MemoryBudget;
+import coop.tidewater.node.config.Disks;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.Genesis;
 import java.nio.file.Path;
@@ -46,7 +49,14 @@ public final class DoctorCommand implements Task {
         check("libraries", machine::libraries);
         check("data", () -> machine.data(genesis));
         check("founding", machine::founding);
-        check("disk", machine::disk);
+        check(
+                "machine",
+                () -> MachineChecks.resources(
+                        MemoryBudget.OF_THIS_PROCESS, Runtime.getRuntime().availableProcessors()));
+        DiskChecks.worthALine(Disks.of(config)).forEach(folder -> check("disk", () -> DiskChecks.of(folder)));
+        check(
+                "tcp",
+                () -> MachineChecks.congestionControl(Path.of("/proc/sys/net/ipv4/tcp_allowed_congestion_control")));
         check("ports", machine::ports);
         check("certificate", machine::certificate);
 
@@ -57,6 +67,7 @@ public final class DoctorCommand implements Task {
         check("version", network::version);
         check("address", network::address);
         check("peers", network::peers);
+        check("packets", network::packets);
         check("seats", network::seats);
         check("copies", network::copies);
         if (hasFailed) {

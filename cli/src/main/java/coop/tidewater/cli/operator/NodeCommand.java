@@ -1,8 +1,10 @@
 package coop.tidewater.cli.operator;
 
 import coop.tidewater.cli.demo.PidFile;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.node.NodeProcess;
 import coop.tidewater.node.Tap;
+import coop.tidewater.node.config.SetupException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,6 +26,9 @@ public final class NodeCommand implements Runnable {
 
     @Override
     public void run() {
+        MemoryBudget.OF_THIS_PROCESS.shortage().ifPresent(why -> {
+            throw new SetupException(why);
+        });
         new PidFile(config).takeOver();
         NodeProcess.run(config, isRestored, Tap.NONE);
     }

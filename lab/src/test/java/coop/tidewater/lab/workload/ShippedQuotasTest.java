@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.workload.Traffic.Kind;
 import coop.tidewater.ledger.rules.quotas.Charge;
 import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.ledger.tree.OffHeap;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.quota.Quota;
@@ -186,7 +186,7 @@ class ShippedQuotasTest {
                 .mapToLong(rank -> budgetOf(workload, rank).memory().bytes())
                 .sum();
         assertThat(allBudgets).isLessThan(3_500_000_000L * Prices.MEMORY_WEIGHT);
-        assertThat(residentIfAllAreAccounts(allBudgets) + OffHeap.SECONDARY_BYTES)
+        assertThat(residentIfAllAreAccounts(allBudgets) + MemoryBudget.SECONDARY_BYTES)
                 .isLessThan((4L << 30) / 3);
     }
 
@@ -194,7 +194,7 @@ class ShippedQuotasTest {
     void tenMillionAccountsStayInMemoryBesideAHeapOfThreeGigabytes() {
         long members = Workload.read(TEN_MILLION).members();
         assertThat(residentIfAllAreAccounts(members * Prices.ACCOUNT_BYTES))
-                .isLessThan(OffHeap.primaryBytesBeside(3L << 30));
+                .isLessThan(new MemoryBudget(8_000_000_000L, 3L << 30).primaryBytes());
     }
 
     /** {@code MemoryLimitTest} measures an account's bytes, and that all else stays within the secondary memory. */

@@ -3,6 +3,7 @@ package coop.tidewater.ledger.store;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -334,6 +335,11 @@ public final class CellLog implements Store {
     @Override
     public Optional<Path> scratchFolder() {
         return store.scratchFolder();
+    }
+
+    @Override
+    public Duration writeStalls() {
+        return store.writeStalls();
     }
 
     @Override

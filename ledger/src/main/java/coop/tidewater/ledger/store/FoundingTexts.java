@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -82,7 +81,7 @@ public final class FoundingTexts {
     }
 
     private static <T> T read(Path file, Function<SstFileReaderIterator, T> reading) {
-        try (var options = new Options();
+        try (var options = RocksOptions.ofSortedFiles();
                 var once = new ReadOptions().setFillCache(false);
                 var reader = new SstFileReader(options)) {
             reader.open(file.toString());

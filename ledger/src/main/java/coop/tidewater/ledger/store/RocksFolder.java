@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -37,14 +36,25 @@ public final class RocksFolder {
 
     private static List<String> familiesInManifest(Path folder) throws IOException, RocksDBException {
         loadLibrary(folder);
-        try (var options = new Options()) {
-            List<byte[]> names = RocksDB.listColumnFamilies(options, folder.toString());
-            // Every store has the default one, so that is how the listing fails. Only opening tells why.
-            if (names.isEmpty()) {
-                RocksDB.openReadOnly(options, folder.toString()).close();
-                throw new RocksDBException("its tables could not be listed");
-            }
-            return names.stream()
+        List<String> names = listFamilies(folder);
+        // Every store has the default one, so that is how the listing fails. Only opening tells why.
+        return names.isEmpty() ? listAfterAFailure(folder) : names;
+    }
+
+    static List<String> listAfterAFailure(Path folder) throws RocksDBException {
+        try (var options = RocksOptions.toInspect()) {
+            RocksDB.openReadOnly(options, folder.toString()).close();
+        }
+        List<String> names = listFamilies(folder);
+        if (names.isEmpty()) {
+            throw new RocksDBException("its tables could not be listed");
+        }
+        return names;
+    }
+
+    private static List<String> listFamilies(Path folder) throws RocksDBException {
+        try (var options = RocksOptions.toInspect()) {
+            return RocksDB.listColumnFamilies(options, folder.toString()).stream()
                     .map(name -> new String(name, StandardCharsets.UTF_8))
                     .toList();
         }

@@ -16,15 +16,16 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
 import org.rocksdb.Status;
 
 /**
- * How a {@link RocksStore} sets RocksDB up.
+ * How RocksDB is set up, for every opening. With its own defaults it can crash the process on files that these have written.
  *
  * @param owned gets all that is made here, to close it
  */
 record RocksOptions(Deque<AbstractNativeReference> owned) {
-    static final int BLOCK_BYTES = 16 << 10;
+    private static final int BLOCK_BYTES = 16 << 10;
 
     private static final int CACHE_BYTES = 32 << 20;
 
@@ -63,6 +64,20 @@ record RocksOptions(Deque<AbstractNativeReference> owned) {
         tracking.setProperty("track_and_verify_wals_in_manifest", "true");
         tracking.setProperty("track_and_verify_wals", String.valueOf(checksEachAgainstTheNext));
         return Objects.requireNonNull(DBOptions.getDBOptionsFromProps(tracking)).setMaxOpenFiles(maxOpenFiles());
+    }
+
+    /** For a look at a store of any format. */
+    static Options toInspect() {
+        try (DBOptions database = checkingLogs(true);
+                var family = new ColumnFamilyOptions()) {
+            return new Options(database, family);
+        }
+    }
+
+    static Options ofSortedFiles() {
+        return new Options()
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(BLOCK_BYTES));
     }
 
     /** After a failed write the files stay as a crash would leave them. Going on is the work of the next opening: see {@link TornLog}. */

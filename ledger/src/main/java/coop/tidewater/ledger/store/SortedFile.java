@@ -3,10 +3,7 @@ package coop.tidewater.ledger.store;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
@@ -16,9 +13,7 @@ final class SortedFile {
 
     static void write(List<Run> ascending, Path file) {
         try (var environment = new EnvOptions().setBytesPerSync(RocksOptions.BYTES_PER_WRITEBACK);
-                var options = new Options()
-                        .setCompressionType(CompressionType.NO_COMPRESSION)
-                        .setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(RocksOptions.BLOCK_BYTES));
+                var options = RocksOptions.ofSortedFiles();
                 var writer = new SstFileWriter(environment, options)) {
             writer.open(file.toString());
             var key = ByteBuffer.allocateDirect(Long.BYTES);

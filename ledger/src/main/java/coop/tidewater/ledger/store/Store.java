@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.store;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,11 @@ public interface Store extends AutoCloseable {
     /** Where files may go that need not outlive the process; empty if it has no disk. */
     default Optional<Path> scratchFolder() {
         return Optional.empty();
+    }
+
+    /** For how long it has held writes back since it was opened, to keep up with its own work. */
+    default Duration writeStalls() {
+        return Duration.ZERO;
     }
 
     /** About how much room the records from this key on take. */

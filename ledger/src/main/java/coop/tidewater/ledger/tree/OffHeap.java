@@ -42,18 +42,6 @@ public final class OffHeap implements AutoCloseable {
     private static final int MADV_RANDOM = 1;
     private static final int MADV_HUGEPAGE = 14;
 
-    /** What a node may take of a machine of 8 GB. */
-    public static final long PROCESS_BYTES = 7_000_000_000L;
-
-    /** For the collector's tables, compiled code, RocksDB and the sockets' buffers. */
-    public static final long RUNTIME_BYTES = 750_000_000;
-
-    /** For all but the accounts' cells and hashes. It holds a million spaces. */
-    public static final long SECONDARY_BYTES = 224 << 20;
-
-    /** A larger heap means a larger machine. */
-    private static final long MAX_USUAL_HEAP_BYTES = 4L << 30;
-
     /** Loaded only once a state is large. */
     private static final class Libc {
         static final Cleaner CLEANER = Cleaner.create();
@@ -92,19 +80,13 @@ public final class OffHeap implements AutoCloseable {
         this.secondary = secondary;
     }
 
-    /** With the limits that this process's heap leaves room for. */
+    /** With this process's {@link MemoryBudget}. */
     public static OffHeap spillingInto(Path folder) {
-        return spillingInto(folder, primaryBytesBeside(Runtime.getRuntime().maxMemory()), SECONDARY_BYTES);
+        return spillingInto(folder, MemoryBudget.OF_THIS_PROCESS.primaryBytes(), MemoryBudget.SECONDARY_BYTES);
     }
 
     public static OffHeap spillingInto(Path folder, long primaryBytes, long secondaryBytes) {
         return new OffHeap(Optional.of(folder), primaryBytes, new OffHeap(Optional.of(folder), secondaryBytes, null));
-    }
-
-    public static long primaryBytesBeside(long heapBytes) {
-        return heapBytes > MAX_USUAL_HEAP_BYTES
-                ? heapBytes
-                : PROCESS_BYTES - RUNTIME_BYTES - SECONDARY_BYTES - heapBytes;
     }
 
     /** Memory with a limit of its own, so that nothing else can crowd out the accounts. It is freed with this. */

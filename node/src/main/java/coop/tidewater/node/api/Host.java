@@ -21,6 +21,11 @@ import java.util.random.RandomGenerator;
 public interface Host {
     NodeStatus status();
 
+    /** The names of the working threads that have long finished no task. */
+    default List<String> stuckThreads() {
+        return List.of();
+    }
+
     default ArchivePasses archivePasses() {
         return ArchivePasses.NONE;
     }

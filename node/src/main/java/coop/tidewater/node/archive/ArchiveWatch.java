@@ -7,6 +7,7 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.node.runtime.Chore;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Post;
@@ -69,7 +70,8 @@ public final class ArchiveWatch implements AutoCloseable {
                 .help("1 if too few archives have attested to anything new for half an hour")
                 .callback(report -> report.call(isStalled ? 1 : 0))
                 .register(registry);
-        thread.scheduleWithFixedDelay(this::check, PERIOD.toMillis(), PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+        thread.scheduleWithFixedDelay(
+                Chore.of(this::check), PERIOD.toMillis(), PERIOD.toMillis(), TimeUnit.MILLISECONDS);
         return this;
     }
 

@@ -5,6 +5,7 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.runtime.Chore;
 import coop.tidewater.protocol.api.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,13 +38,14 @@ public final class SetAsideSweeper implements AutoCloseable {
         this.blockTimeMillis = blockTimeMillis;
     }
 
-    /** Has its thread do that as well. It must not throw. */
+    /** Has its thread do that as well, again and again even if it throws. */
     public void also(Runnable otherSweep) {
-        thread.scheduleWithFixedDelay(otherSweep, PERIOD.toMillis(), PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+        thread.scheduleWithFixedDelay(
+                Chore.of(otherSweep), PERIOD.toMillis(), PERIOD.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     public SetAsideSweeper start() {
-        thread.scheduleWithFixedDelay(this::sweep, PERIOD.toMillis(), PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+        also(this::sweep);
         return this;
     }
 

@@ -249,7 +249,7 @@ public final class DataFolder implements Closeable {
     }
 
     public Path events() {
-        return folder.resolve(EVENTS);
+        return eventsIn(folder);
     }
 
     /** Such a file loses its name as soon as it is open. */
@@ -259,7 +259,15 @@ public final class DataFolder implements Closeable {
 
     /** This seat's shards of history. It may be a link to a cheaper disk. */
     public Path shards() {
+        return shardsIn(folder);
+    }
+
+    static Path shardsIn(Path folder) {
         return folder.resolve("shards");
+    }
+
+    static Path eventsIn(Path folder) {
+        return folder.resolve(EVENTS);
     }
 
     public Path ledger() {

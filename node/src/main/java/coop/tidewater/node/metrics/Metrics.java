@@ -1,10 +1,13 @@
 package coop.tidewater.node.metrics;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.api.SeatHealth;
+import coop.tidewater.node.config.Disks;
 import coop.tidewater.node.net.PeerTraffic;
 import coop.tidewater.node.runtime.HistoryKeeper;
+import coop.tidewater.node.runtime.QueuedLog;
 import coop.tidewater.node.runtime.RealEffects;
 import coop.tidewater.node.runtime.ReplicaLoop;
 import coop.tidewater.node.signatures.SpotChecker;
@@ -36,6 +39,10 @@ public record Metrics(PrometheusRegistry registry) {
         watchReplica(parts.loop(), tally);
         gauge("commons_log_backlog_bytes", "Events not yet in the log", parts.log()::backlogBytes);
         gauge("commons_events_unapplied", "Events with payload not yet applied", parts.signatures()::eventsHeld);
+        counter(
+                "commons_ledger_write_stall_seconds_total",
+                "How long RocksDB has held writes back, because flushes or compactions lagged",
+                () -> ledger.writeStalls().toNanos() / 1e9);
         gauge(
                 "commons_position",
                 "The newest certified position",
@@ -103,7 +110,7 @@ public record Metrics(PrometheusRegistry registry) {
     }
 
     /** What the alerts in deploy/ need. */
-    public void watchHealth(Host host, Ledger ledger, Path dataFolder) {
+    public void watchHealth(Host host, Ledger ledger) {
         GaugeWithCallback.builder()
                 .name("commons_phase")
                 .help("1 for the phase that the node's status names")
@@ -153,7 +160,28 @@ public record Metrics(PrometheusRegistry registry) {
                 "The share of the newest blocks that it did not sign",
                 SeatHealth::missedShare);
         new ProposalMetrics(host.status().id(), ledger).register(registry);
-        gauge("commons_disk_free_bytes", "Room on the data folder's disk", dataFolder.toFile()::getUsableSpace);
+        gauge(
+                "commons_threads_stuck",
+                "Working threads that have long finished no task. /health names them",
+                () -> host.stuckThreads().size());
+    }
+
+    public void watch(Disks disks, Path dataFolder) {
+        GaugeWithCallback.builder()
+                .name("commons_disk_free_bytes")
+                .help("Room on each disk on which the node's files grow, by its first folder there")
+                .labelNames("folder")
+                .callback(report -> disks.oneOnEach().stream()
+                        .filter(folder -> folder.use() != Disks.Use.RECORDS)
+                        .forEach(folder -> report.call((double) folder.freeBytes(), folder.name())))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("commons_disk_writable")
+                .help("1 if the node may write in that folder")
+                .labelNames("folder")
+                .callback(report ->
+                        disks.folders().forEach(folder -> report.call(folder.isWritable() ? 1 : 0, folder.name())))
+                .register(registry);
         gauge("commons_disk_used_bytes", "The size of the data folder", () -> bytesUnder(dataFolder.toFile()));
     }
 
@@ -199,6 +227,11 @@ public record Metrics(PrometheusRegistry registry) {
 
     private void watchProcess() {
         ProcessMetrics.builder().register(registry);
+        counter("commons_stderr_dropped_lines_total", "Lost while nothing read the log", QueuedLog::droppedLines);
+        gauge(
+                "commons_memory_limit_bytes",
+                "From which the node's budgets derive",
+                MemoryBudget.OF_THIS_PROCESS::limitBytes);
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
         CounterWithCallback.builder()

@@ -7,10 +7,16 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 
-/** The frames that wait for one link. They are encrypted only when the socket has room, so until then all peers share one copy. */
+/**
+ * The frames that wait for one link. They are encrypted only when the socket has room, so until then all peers share one copy.
+ *
+ * <p>Slices of long answers wait apart, and a slice never overtakes the first frame of a session. While both kinds wait they get equal
+ * bytes, so a download neither holds up gossip nor starves.
+ */
 final class FrameQueue {
     /** What may wait for each peer is an equal part of the first figure, within the other two. */
-    private static final int BYTES_IN_ALL = 256 << 20;
+    private static final long BYTES_IN_ALL =
+            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
 
     private static final int MIN_BYTES = 8 << 20;
     private static final int MAX_BYTES = 64 << 20;
@@ -20,7 +26,11 @@ final class FrameQueue {
     private final Channel channel;
     private final int maxBytes;
     private final Queue<byte[]> frames = new ArrayDeque<>();
+    private final Queue<byte[]> slices = new ArrayDeque<>();
     private int bytes;
+
+    /** Of other frames, since the last slice. */
+    private long overtakingBytes;
 
     FrameQueue(Channel channel, int seats) {
         this.channel = channel;
@@ -44,8 +54,17 @@ final class FrameQueue {
         bytes += frame.length;
     }
 
+    void addSlice(byte[] frame) {
+        if (slices.isEmpty()) {
+            overtakingBytes = 0;
+        }
+        slices.add(frame);
+        bytes += frame.length;
+    }
+
     void clear() {
         frames.clear();
+        slices.clear();
         bytes = 0;
     }
 
@@ -74,11 +93,18 @@ final class FrameQueue {
     }
 
     private boolean hasNextWithin(int roomBytes) {
-        return !isEmpty() && frames.element().length <= roomBytes;
+        return !isEmpty() && (isASlicesTurn() ? slices : frames).element().length <= roomBytes;
+    }
+
+    private boolean isASlicesTurn() {
+        return frames.isEmpty() || (!slices.isEmpty() && overtakingBytes >= slices.element().length);
     }
 
     private byte[] take() {
-        bytes -= frames.element().length;
-        return frames.remove();
+        boolean isSlice = isASlicesTurn();
+        byte[] frame = (isSlice ? slices : frames).remove();
+        overtakingBytes = isSlice ? 0 : overtakingBytes + frame.length;
+        bytes -= frame.length;
+        return frame;
     }
 }

@@ -33,6 +33,10 @@ final class Liveness {
         return sinceReadMillis > SILENCE_MILLIS;
     }
 
+    boolean hasMissedAHeartbeat() {
+        return sinceReadMillis > 2 * HEARTBEAT_MILLIS;
+    }
+
     boolean owesHeartbeat() {
         return sinceWriteMillis >= HEARTBEAT_MILLIS;
     }

@@ -1,9 +1,14 @@
 package coop.tidewater.node.net;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -18,10 +23,14 @@ import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -29,13 +38,28 @@ import java.util.function.Consumer;
 final class PeerSockets implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
-    /** The rest waits in the link's {@link FrameQueue}, from which it can still be dropped. */
-    private static final long MAX_UNSENT_BYTES_IN_KERNEL = 256 << 10;
+    /** The rest waits in the link's {@link FrameQueue}, where it can still be overtaken or dropped. */
+    private static final long MAX_UNSENT_BYTES_IN_KERNEL = 32 << 10;
 
     /** Three milliseconds at 300 nodes. A small network's hops are too short to spare any. */
     private static final Duration GATHERING_PER_SEAT = Duration.ofNanos(10_000);
 
     private static final int UNACKNOWLEDGED_MILLIS = 3_000;
+
+    /** TCP gets this far after 6 s at the earliest, when the peer has ended the session anyway. */
+    private static final int RETRANSMISSIONS_IN_VAIN = 5;
+
+    /** With its headers, such a segment fits every path that can carry IPv6. */
+    private static final int SMALL_SEGMENT_BYTES = 1_024;
+
+    /** Linux's default takes each lost packet for congestion, and so leaves most of a long link unused. */
+    private static final byte[] BBR = "bbr".getBytes(US_ASCII);
+
+    private static final int IPPROTO_TCP = 6;
+    private static final ChannelOption<Integer> TCP_MAXSEG = new IntegerUnixChannelOption("TCP_MAXSEG", IPPROTO_TCP, 2);
+    private static final int NAME_BYTES = 16;
+    static final ChannelOption<ByteBuffer> TCP_CONGESTION =
+            new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, 13, NAME_BYTES);
 
     private final Gathering gathering = new Gathering(Duration.ZERO);
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
@@ -57,6 +81,34 @@ final class PeerSockets implements AutoCloseable {
         }
         EpollTcpInfo info = socket.tcpInfo();
         return info.lastAckRecv() < UNACKNOWLEDGED_MILLIS || (info.retransmits() == 0 && info.probes() <= 1);
+    }
+
+    /** Whether TCP sends one segment again and again without an acknowledgement. False if that cannot be told. */
+    static boolean resendsInVain(Channel channel) {
+        return channel instanceof EpollSocketChannel socket
+                && socket.isActive()
+                && socket.tcpInfo().retransmits() >= RETRANSMISSIONS_IN_VAIN;
+    }
+
+    /** In both directions, since the call tells the other side. Only a caller can choose this. */
+    static void useSmallPackets(Bootstrap call) {
+        if (Epoll.isAvailable()) {
+            call.option(TCP_MAXSEG, SMALL_SEGMENT_BYTES);
+        }
+    }
+
+    /** It waits for the connection, or the route's own choice would replace this one. */
+    private static final class CongestionControl extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            try {
+                context.channel().config().setOption(TCP_CONGESTION, ByteBuffer.wrap(Arrays.copyOf(BBR, NAME_BYTES)));
+            } catch (ChannelException notOffered) {
+                // The host's default stays, and the doctor says so.
+            }
+            context.fireChannelActive();
+            context.pipeline().remove(this);
+        }
     }
 
     void gatherFor(int seats) {
@@ -87,6 +139,7 @@ final class PeerSockets implements AutoCloseable {
                 channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                 if (channel instanceof EpollSocketChannel) {
                     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES_IN_KERNEL);
+                    channel.pipeline().addLast(new CongestionControl());
                 }
                 equip.accept(channel);
             }

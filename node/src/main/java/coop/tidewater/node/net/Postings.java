@@ -22,6 +22,9 @@ final class Postings {
             byte[] frame = Link.frame(status::encode);
             byte[] olderFrame = Link.frame(status.withWitness(Message.Witness.BEHIND_ITS_LOG)::encode);
             postings.add(new Posting(peers, link -> link.write(link.version() < Version.THIRD ? olderFrame : frame)));
+        } else if (message instanceof Message.Slice) {
+            byte[] frame = Link.frame(message::encode);
+            postings.add(new Posting(peers, link -> link.writeSlice(frame)));
         } else {
             add(peers, Link.frame(message::encode));
         }

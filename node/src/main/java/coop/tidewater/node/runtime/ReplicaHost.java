@@ -36,6 +36,11 @@ public record ReplicaHost(
     }
 
     @Override
+    public List<String> stuckThreads() {
+        return threads.isStopped() ? List.of() : threads.watchdog().stuck();
+    }
+
+    @Override
     public DoorClock clock() {
         return platform.doorClock();
     }

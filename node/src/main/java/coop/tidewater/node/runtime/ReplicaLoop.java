@@ -137,8 +137,9 @@ public final class ReplicaLoop implements Mesh.Listener {
     }
 
     public void start(Replica replica, LongSupplier readableHeight, Runnable afterTick) {
-        threads.start("replica").execute(() -> {
+        threads.loop("replica", isAlive -> {
             while (!threads.isStopped()) {
+                isAlive.run();
                 replicaClock.step();
                 long tickMillis = clock.nowMillis();
                 long dueMillis = replica.tick();

@@ -3,12 +3,14 @@ package coop.tidewater.node.runtime;
 import static java.lang.System.Logger.Level.ERROR;
 
 import coop.tidewater.node.Platform;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class Threads implements AutoCloseable {
     private final Platform platform;
     private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
     private final CompletableFuture<String> halt = new CompletableFuture<>();
+    private final Watchdog watchdog = new Watchdog();
     private volatile boolean isStopped;
     private volatile @Nullable Throwable cause;
 
@@ -31,16 +34,38 @@ public final class Threads implements AutoCloseable {
 
     /** One thread, which runs tasks in the order given. Whoever gives it tasks keeps their number bounded. */
     public Executor start(String name) {
-        Executor thread = pool(name, 1);
+        return start(name, Watchdog.LONG);
+    }
+
+    /** @param patience after which it counts as stuck */
+    public Executor start(String name, Duration patience) {
+        Executor thread = keep(platform.pool(name, 1, false));
+        watchdog.watch(name, thread, patience);
         return task -> thread.execute(() -> run(name, task));
+    }
+
+    /** One thread for a task that ends only with the node, and that calls what it is given at least every few seconds. */
+    public void loop(String name, Consumer<Runnable> task) {
+        var question = new AtomicReference<Runnable>(() -> {});
+        watchdog.watch(name, question::set, Watchdog.BRIEF);
+        keep(platform.pool(name, 1, false))
+                .execute(() -> run(
+                        name,
+                        () -> task.accept(() -> question.getAndSet(() -> {}).run())));
+    }
+
+    public Watchdog watchdog() {
+        return watchdog;
     }
 
     /** Threads for work that changes nothing, and so goes on after a halt: clients must still be told of it. */
     public Executor pool(String name, int count) {
-        return keep(platform.pool(name, count, false));
+        Executor pool = keep(platform.pool(name, count, false));
+        watchdog.watch(name, pool, Watchdog.LONG);
+        return pool;
     }
 
-    /** The same, for work that should get only the processor time that the node's other threads leave. */
+    /** The same, for work that should get only the processor time that the node's other threads leave. It may wait for any time. */
     public Executor humblePool(String name, int count) {
         return keep(platform.pool(name, count, true));
     }
@@ -80,7 +105,7 @@ public final class Threads implements AutoCloseable {
     }
 
     public void onHalt(Consumer<String> action) {
-        halt.thenAcceptAsync(action, pool("halt", 1));
+        halt.thenAcceptAsync(action, keep(platform.pool("halt", 1, false)));
     }
 
     public Optional<String> haltReason() {

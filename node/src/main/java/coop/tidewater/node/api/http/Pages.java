@@ -8,6 +8,7 @@ import coop.tidewater.node.api.json.Json;
 import coop.tidewater.node.api.json.Target;
 import coop.tidewater.node.api.read.Reads;
 import coop.tidewater.node.api.request.Limits;
+import coop.tidewater.node.runtime.Watchdog;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
@@ -68,7 +69,11 @@ public final class Pages {
                 new Problem(Code.NOT_FOUND, "there is no " + method + " " + target.path() + "; see /openapi.json"));
     }
 
-    private static FullHttpResponse okUnless(NodeStatus status, Predicate<NodeStatus.Phase> isBad) {
+    private FullHttpResponse okUnless(NodeStatus status, Predicate<NodeStatus.Phase> isBad) {
+        List<String> stuck = host.stuckThreads();
+        if (!stuck.isEmpty()) {
+            return Http.problem(new Problem(Code.NOT_READY, Watchdog.describe(stuck)));
+        }
         return isBad.test(status.phase())
                 ? Http.problem(Reads.notReady(status))
                 : Http.json(Json.object().put("phase", Json.slug(status.phase())));

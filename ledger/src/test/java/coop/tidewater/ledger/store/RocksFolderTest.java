@@ -1,0 +1,47 @@
+package coop.tidewater.ledger.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
+
+class RocksFolderTest {
+    /** With RocksDB's own options, this ends the process by a segmentation fault. */
+    @Test
+    void aListingThatFailedOnceIsTriedAgain(@TempDir Path folder) throws RocksDBException {
+        for (int start = 0; start < 3; start++) {
+            try (RocksStore store = RocksStore.open(folder)) {
+                store.write(List.of(
+                        new Run.Builder(Table.CHECKPOINT).add(0, new byte[] {1}).build()));
+                store.sync();
+                assertThat(store.writeStalls()).isZero();
+            }
+        }
+
+        assertThat(RocksFolder.listAfterAFailure(folder)).isEqualTo(RocksFolder.familyNames());
+    }
+
+    /** Version 1's store is frozen, and has its own copy of the tracking of logs. */
+    @Test
+    void onlyOneClassMakesOptionsForOpening() throws IOException {
+        var making = Pattern.compile("new (DB)?Options\\(|getDBOptionsFromProps");
+        for (String module : List.of("ledger", "node", "cli")) {
+            try (Stream<Path> files = Files.walk(Path.of("..", module, "src/main/java"))) {
+                for (Path file : files.filter(Files::isRegularFile).toList()) {
+                    String source = Files.readString(file);
+                    assertThat(source.contains("org.rocksdb")
+                                    && making.matcher(source).find())
+                            .as(file.toString())
+                            .isEqualTo(file.endsWith("RocksOptions.java"));
+                }
+            }
+        }
+    }
+}
