@@ -372,6 +372,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [backups](v4-backups-of-different-times.md) Sound backups of different times restored nothing
 - [Trying backups of shards](v4-trying-backups-of-shards.md) All four restored everything, but lost periods keep a restorable one waiting
 - [disasters](v4-disasters-of-every-version.md) Two open disasters, and disasters of every version
+- [Numbers in series](v4-numbers-in-series.md) No rescue gives an account's number out again, and the table stays dense
 - [Running time](v4-running-time.md) Polls and delays end by it, and no name changes a rule
 - [Officers and their voters](v4-officers-and-their-voters.md) Amendments are polls, ballots can be replaced, and voters can read
 - [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once

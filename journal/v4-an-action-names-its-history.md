@@ -26,6 +26,8 @@ blocks were let count. The next run had seven. A node does send that epoch. The 
 
 ## The 1,000 retired numbers stay
 
+[Series of numbers](v4-numbers-in-series.md) have since replaced them, and the history in links.
+
 The plan was to delete them, and to write each later account with a suffix from the restart's hash. But a name is made from the bare number in 138 places in Java and 121 in TypeScript, among them the JSON API, the mirror's tables and offline receipts.
 All would need the lineage and a read. Programs also keep accounts as numbers, which have no room for a suffix. With the suffix in only some places, an export would not be a valid sheet.
 Without either, an old sheet would pay a stranger for the very first lost account. So `RetiredAccounts` stays, and the limit with it: over 1,000 lost accounts, or a second rescue from the same backup.

@@ -1,12 +1,12 @@
 /** After a rescue that gave blocks up, the page reads and pays, and says which receipts no longer hold. */
-import { cpSync, rmSync } from "node:fs";
+import { cpSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect } from "@playwright/test";
 import { FolderStore } from "../src/folder-store.ts";
 import {
-  formatLink,
+  accountName,
+  debtOfLink,
   type LinkOf,
-  namesItsMaker,
   type Operation,
   Outbox,
   PaymentRun,
@@ -138,42 +138,62 @@ test("what was signed or linked before a rescue names nothing that was made afte
   await earlier.client.submit(await earlier.signAs(100n, { kind: "transfer", recipient: 2n, amount: 1n }));
   const before = new Outbox(earlier, store);
   for (const operation of lost) await before.act(operation);
-  // That number lies beyond those that the restart retires, so it will be erin's.
-  const toErin = await earlier.sign({
-    kind: "transfer",
-    recipient: newcomer + 1000n,
-    amount: 9n,
-    reference: undefined,
-  });
-
-  const linkTo = (account: bigint, history?: Uint8Array) =>
-    ({ kind: "pay", networkTag: toErin.networkTag, account, amount: 0n, history }) as const;
-  const lostLink = formatLink("", linkTo(newcomer + 1000n));
+  const toDana = await earlier.sign({ kind: "transfer", recipient: newcomer, amount: 9n, reference: undefined });
+  const linkTo = async (name: string) =>
+    (await network.commons("link", "request", name)).split("\n").find((line) => line.includes("#go/")) ?? "";
+  const lostLink = await linkTo("dana");
 
   await network.skipDays(0, () => rescueFrom(backup, network));
 
-  expect(await make("erin")).toBe(newcomer + 1000n);
+  const erin = await make("erin");
   const bob = network.member("bob");
   await bob.client.readAs(bob.account, bob.key).read(queries.governance());
   const errands = await new Outbox(bob, store).resumeGivenUp();
 
   expect(errands.map(({ fate }) => fate.kind)).toEqual(["expired", "expired", "expired", "expired"]);
   // Whoever has their bytes can send them all the same.
-  for (const action of [toErin, ...errands.map((errand) => errand.action)]) {
+  for (const action of [toDana, ...errands.map((errand) => errand.action)]) {
     await expect(bob.client.submit(action)).rejects.toMatchObject({ how: "expired" });
   }
-  const erins = parseLink(
-    (await network.commons("link", "request", "erin")).split("\n").find((line) => line.includes("#go/")) ?? "",
-  );
-  expect(erins).toMatchObject({ history: bob.client.verifier.history });
-  const links = [linkTo(newcomer + 1000n), linkTo(2n), erins as LinkOf<"pay">];
-  expect(await Promise.all(links.map((link) => namesItsMaker(bob.client, link)))).toEqual([false, true, true]);
-  await expect(network.commons("link", "pay", lostLink, "3", "--as", "alice")).rejects.toThrow("Ask for a new one");
+  await expect(network.commons("link", "pay", lostLink, "3", "--as", "alice")).rejects.toThrow(/no account/);
+  bob.reserve(toDana);
+  expect((await bob.act(toDana.operation)).receipt.inclusion.outcome.verdict).toBe("no such account");
   expect(await network.commons("balance", "erin")).toContain("has 0 credits");
   expect(await network.commons("space", "read", "0")).toContain("Welcome, erin");
 
-  bob.reserve(toErin);
-  await bob.act(toErin.operation);
-  await network.commons("link", "pay", formatLink("", erins), "1", "--as", "alice");
+  await bob.act({ kind: "transfer", recipient: erin, amount: 9n, reference: undefined });
+  await network.commons("link", "pay", await linkTo("erin"), "1", "--as", "alice");
   expect(await network.commons("balance", "erin")).toContain("has 10 credits");
+
+  // Every trace of the first rescue is lost too.
+  await network.skipDays(0, () => {
+    const traces = readdirSync(network.folder, { recursive: true, encoding: "utf8" }).filter((name) =>
+      name.endsWith(".signed"),
+    );
+    for (const trace of [...traces, "rescue"]) rmSync(join(network.folder, trace), { recursive: true });
+    return rescueFrom(backup, network);
+  });
+
+  const fred = await make("fred");
+  const sheet = join(network.folder, "wages.csv");
+  for (const lostAccount of [newcomer, erin]) {
+    writeFileSync(sheet, `account,amount\n${accountName(lostAccount)},5\n`);
+    await expect(network.commons("pay", sheet, "--run", `To ${lostAccount}`, "--as", "alice")).rejects.toThrow(
+      /no (such )?account/,
+    );
+  }
+  expect(await network.commons("balance", "fred")).toContain("has 0 credits");
+  writeFileSync(sheet, `account,amount\n${accountName(fred)},5\n`);
+  await network.commons("pay", sheet, "--run", "To fred", "--as", "alice");
+  expect(await network.commons("statement", "fred")).toContain("To fred");
+  const { client, key } = network.member("fred");
+  const cards = await client.readAs(fred, key).readNewest([newcomer, erin, fred].map(queries.card));
+  expect(cards.map(({ value }) => value?.key)).toEqual([undefined, undefined, key.publicKey]);
+
+  const billed = await network.commons("claim", "invoice", "fred", "Eggs", "3", "--as", "alice");
+  const invoice = billed.split("\n").find((line) => line.includes("#go/")) ?? "";
+  expect(debtOfLink(parseLink(invoice) as LinkOf<"pay">)).toMatchObject({ kind: "invoice", debtor: fred });
+  expect(await network.commons("link", "show", invoice)).toContain("of which 3 credits is left");
+  await network.commons("link", "pay", invoice, "3", "--as", "fred");
+  expect(await network.commons("balance", "fred")).toContain("has 2 credits");
 });

@@ -19,8 +19,8 @@ export class Contacts {
   }
 
   request(account: bigint, card: NameCard | undefined, amount = 0n, reference = ""): LinkOf<"pay"> {
-    const { network, history } = this.connection.client.verifier;
-    return { kind: "pay", networkTag: network.slice(0, 4), history, account, card, amount, reference };
+    const { network } = this.connection.client.verifier;
+    return { kind: "pay", networkTag: network.slice(0, 4), account, card, amount, reference };
   }
 
   /** Asked again before every payment, since a steward's word ends with their office. */

@@ -232,6 +232,8 @@ type Publish = Extract<WireOperation, { kind: "post" }> & { readonly seal?: Seal
 /** Without `bans` it lifts a ban. With `keepsBan`, which needs version 3, it is refused for somebody who is banned. */
 type Expel = Extract<WireOperation, { kind: "expel" }> & { readonly keepsBan?: boolean };
 const KEEPS_BAN = 1n << 40n;
+/** In its place, for the higher numbers that follow a rescue. */
+const KEEPS_BAN_OF_LONG = 1n << 62n;
 /** To replace a ballot, give its `mark`. That needs version 4. */
 type CastBallot = Extract<WireOperation, { kind: "castBallot" }> & { readonly replaces?: Uint8Array };
 export type Operation =
@@ -247,14 +249,18 @@ export type Operation =
 const AnyOperation = mapped<WireOperation, Operation>(
   WireOperation,
   (wire) => {
-    if (wire.kind === "expel" && !wire.bans && wire.member >= KEEPS_BAN)
-      return { ...wire, member: wire.member - KEEPS_BAN, keepsBan: true };
+    if (wire.kind === "expel" && !wire.bans) {
+      if (wire.member / KEEPS_BAN === 1n) return { ...wire, member: wire.member - KEEPS_BAN, keepsBan: true };
+      if (wire.member >= KEEPS_BAN_OF_LONG + KEEPS_BAN)
+        return { ...wire, member: wire.member - KEEPS_BAN_OF_LONG, keepsBan: true };
+    }
     if (wire.kind === "replaceBallot") return { ...wire, kind: "castBallot" };
     if (wire.kind === "sealedPost") return { ...wire, kind: "post" };
     return wire.kind === "collectMonth" ? { ...wire, kind: "collect" } : wire;
   },
   (value) => {
-    if (value.kind === "expel" && !value.bans && value.keepsBan) return { ...value, member: value.member + KEEPS_BAN };
+    if (value.kind === "expel" && !value.bans && value.keepsBan)
+      return { ...value, member: value.member + (value.member < KEEPS_BAN ? KEEPS_BAN : KEEPS_BAN_OF_LONG) };
     if (value.kind === "castBallot" && value.replaces)
       return { ...value, kind: "replaceBallot", replaces: value.replaces };
     if (value.kind === "post" && value.seal) return { ...value, kind: "sealedPost", seal: value.seal };
@@ -306,7 +312,7 @@ export function creditOf(operation: Operation): { recipient: bigint; amount: big
 }
 
 /** Which of a network's histories something is meant for: the first eight bytes of the hash of the restart that began it. */
-export const HistoryId = where(fixed(8), (mark) => mark.some((part) => part > 0), "the first history is named");
+const HistoryId = where(fixed(8), (mark) => mark.some((part) => part > 0), "the first history is named");
 
 /** In place of `VERSION`, in an action that names a later history than the first. */
 const AFTER_A_RESCUE = 4;

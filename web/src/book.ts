@@ -1,4 +1,5 @@
 /** How one debt stands, as the ledger would find it for that payer, and the payment of it (PROTOCOL.md, "Debts"). */
+
 import type { Operation, PayDebt } from "./actions.ts";
 import { type Claim, claimCode, claimCodeIn, claimKey, INVOICE, REFUND, referenceOf, slotOf } from "./claims.ts";
 import type { Client } from "./client.ts";
@@ -6,6 +7,7 @@ import { hash } from "./crypto.ts";
 import type { Debt, Request } from "./debt.ts";
 import type { Trying } from "./failover.ts";
 import type { LinkOf } from "./links.ts";
+import { PLACES } from "./numbering.ts";
 import { foldName } from "./payment-name.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
 import { PAID_LINKS, REQUESTS, sorts } from "./sorts.ts";
@@ -21,15 +23,23 @@ export const paymentOf = (payer: bigint, debt: Debt, paid: bigint, amount: bigin
   searched: false,
 });
 
+/** The fields that make a request's link an invoice's. */
+export const codeInLink = (debtor: bigint | undefined, secret: bigint) => ({
+  made: claimCode(debtor, secret),
+  debtorSeries: whole(debtor ?? 0n) / PLACES,
+});
+
 /** None for a link that leaves the amount to the payer. That is paid by a transfer. */
 export function debtOfLink({
   account: creditor,
   amount,
   reference: name = "",
   made = 0n,
+  debtorSeries = 0n,
 }: LinkOf<"pay">): Debt | undefined {
   const code = claimCodeIn(made);
-  if (code) return { kind: "invoice", creditor, name, ...code };
+  const debtor = code?.debtor === undefined ? undefined : debtorSeries * PLACES + code.debtor;
+  if (code) return { kind: "invoice", creditor, name, debtor, secret: code.secret };
   return amount > 0n ? { kind: "request", creditor, name, amount, made } : undefined;
 }
 

@@ -1,5 +1,7 @@
 /** Invoices, months of rent and refunds, as the ledger holds and changes them (PROTOCOL.md, "Claims"). */
+
 import { hash } from "./crypto.ts";
+import { HIGHEST_ACCOUNT, PLACES } from "./numbering.ts";
 import { foldName } from "./payment-name.ts";
 import { Name } from "./run-id.ts";
 import { KeyNumber } from "./tree.ts";
@@ -7,7 +9,6 @@ import { choice, type Decoded, fixed, mapped, plusOne, record, text, toHex, vari
 
 const LAST_DAY = 2_932_896n;
 const MAX_NAME_BYTES = 64;
-const MAX_PARTY = 2n ** 31n - 2n;
 const LEAST_CODE = 1n << 52n;
 
 /** For so long the ledger keeps a month that has ended, and takes a link. */
@@ -69,7 +70,7 @@ export const ClaimChange = where(
     }),
     ({ deed, party, slot, dueDay }) =>
       dueDay <= (deed === "bill" ? LAST_DAY : 0n) &&
-      (party === undefined ? deed === "bill" || deed === "forgive" : party <= MAX_PARTY) &&
+      (party === undefined ? deed === "bill" || deed === "forgive" : party <= HIGHEST_ACCOUNT) &&
       (deed === "forgive" || slot === slotFor(deed)),
     "that cannot be done to that claim",
   ),
@@ -91,9 +92,9 @@ export const changeClaim = (
     change: { deed, party, name, slot: slot ?? slotFor(deed), amount, dueDay: dueDay ?? 0n },
   }) as const;
 
-/** As a request's `made`, it has the request pay a claim or nothing. The debtor needs no secret. */
+/** As a request's `made`, it has the request pay a claim or nothing. The debtor needs no secret. It has only the debtor's place. */
 export const claimCode = (debtor: bigint | undefined, secret = 0n) =>
-  LEAST_CODE + (secret << 32n) + (debtor === undefined ? 0n : whole(debtor) + 1n);
+  LEAST_CODE + (secret << 32n) + (debtor === undefined ? 0n : (whole(debtor) % PLACES) + 1n);
 
 export function claimCodeIn(made = 0n): { readonly debtor: bigint | undefined; readonly secret: bigint } | undefined {
   const [debtor, secret] = [BigInt.asUintN(32, whole(made)) - 1n, (whole(made) % LEAST_CODE) >> 32n];

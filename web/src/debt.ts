@@ -1,10 +1,10 @@
 /** What a payment says that it pays (PROTOCOL.md, "Debts"). Its debtor is the payer, unless it is another's invoice. */
+import { HIGHEST_ACCOUNT } from "./numbering.ts";
 import { ReferenceText } from "./opening.ts";
 import { isSameName } from "./payment-name.ts";
 import { Name } from "./run-id.ts";
 import { type Decoded, equal, plusOne, union, varint, where } from "./wire.ts";
 
-const MAX_DEBTOR = 2n ** 31n - 2n;
 const SECRETS = 1n << 20n;
 const LAST_MONTH = 12n * (10_000n - 1970n) - 1n;
 
@@ -15,7 +15,7 @@ export const Debt = union({
     {
       creditor: varint,
       name: Name,
-      debtor: where(plusOne, (debtor) => (debtor ?? 0n) <= MAX_DEBTOR, "an invoice names no such debtor"),
+      debtor: where(plusOne, (debtor) => (debtor ?? 0n) <= HIGHEST_ACCOUNT, "an invoice names no such debtor"),
       secret: where(varint, (secret) => secret < SECRETS, "an invoice's secret has 20 bits"),
     },
   ],

@@ -47,7 +47,7 @@ export {
   type Verdict,
 } from "./actions.ts";
 export { type Genesis, type Roster, type Seat, signerIndices, supermajority } from "./blocks.ts";
-export { Book, debtOfLink, inVersion3, paymentOf } from "./book.ts";
+export { Book, codeInLink, debtOfLink, inVersion3, paymentOf } from "./book.ts";
 export { dayOf, periodOf, startOfMonth } from "./calendar.ts";
 export { type Claim, type ClaimChange, changeClaim, claimCode, claimCodeIn, claimKey, slotOf } from "./claims.ts";
 export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
@@ -78,7 +78,6 @@ export {
   Link,
   type LinkOf,
   type NameCard,
-  namesItsMaker,
   parseLink,
 } from "./links.ts";
 export { entriesOf } from "./lists.ts";
@@ -86,6 +85,7 @@ export { ACTION_LIFE_MILLIS, Member } from "./member.ts";
 export { accountName, formatKeyFile, type KeyFile, parseAccountName, parseKeyFile } from "./names.ts";
 export { keyCode, type NewKey, parseKeyCode, provePossession } from "./new-key.ts";
 export { nodeAddress } from "./node.ts";
+export { numberAt } from "./numbering.ts";
 export { LooksLikeRent, LooksPaid, type Meaning, meaningOfPayment, namedAmong, offersAmong } from "./offers.ts";
 export { asSearched, paymentOfOldRequest, rowsPaidInVersion1 } from "./old-requests.ts";
 export { type Opening, sealedReferenceIn } from "./opening.ts";
@@ -124,7 +124,7 @@ export {
   type Roll,
   type Slate,
 } from "./polls.ts";
-export { type Query, queries, type Reading } from "./queries.ts";
+export { hasAccount, type Query, queries, type Reading } from "./queries.ts";
 export type { Paid } from "./receipt-book.ts";
 export {
   AnyEntry,

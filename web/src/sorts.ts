@@ -77,8 +77,6 @@ export const sorts = {
   accounts: byNumber(24, "coops", Nothing),
 };
 
-/** In the tree of co-op 0, by a restart's height: how many accounts it left. */
-export const ACCOUNTS_AT_RESTART = byNumber(98, "coops", KeyNumber);
 export const MORE_ROLES = ofAccount(1, Nothing, list(Membership));
 export const SHARED_REFERENCES = byNumber(80, "accounts", KeyNumber);
 export const RUNS = ofAccount(4, fixed(16), RunRecord);

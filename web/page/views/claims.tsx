@@ -4,7 +4,7 @@ import {
   accountName,
   type ClaimChange,
   changeClaim,
-  claimCode,
+  codeInLink,
   type Due,
   type Dues,
   debtOf,
@@ -203,7 +203,7 @@ function AsCreditor({ due, ...party }: DueProps) {
         <Code
           link={{
             ...contacts.request(account, contacts.cardOf(account), due.left, due.name),
-            made: claimCode(due.debtor, due.secret),
+            ...codeInLink(due.debtor, due.secret),
           }}
           label="The invoice's link"
         />

@@ -29,7 +29,7 @@ import type { Session } from "../session.ts";
 import { knownUnit } from "../unit.ts";
 import { amountLabel, credits } from "../words.ts";
 import { Code } from "./codes.tsx";
-import { makerOf, type Payee, PayeeName, payeeOf } from "./payee.tsx";
+import { type Payee, PayeeName, payeeOf } from "./payee.tsx";
 import { paymentsCalled, reviewDue, reviewOthersInvoice, reviewPayment, type Terms } from "./payment.tsx";
 
 const SEARCHED_LINES = 1_000n;
@@ -114,7 +114,7 @@ export function Requested({ session, link }: Omit<RequestProps, "payee">) {
   };
   return (
     <Card title={isOwn ? "Your name" : "Pay"} class="narrow">
-      <Loaded load={() => makerOf(session, link)}>{view}</Loaded>
+      <Loaded load={() => payeeOf(session, link.account, link.card)}>{view}</Loaded>
     </Card>
   );
 }

@@ -1,5 +1,5 @@
 /** Who an account is, as far as this browser can tell. */
-import { accountName, type LinkOf, type NameCard, namesItsMaker } from "../../src/index.ts";
+import { accountName, type NameCard } from "../../src/index.ts";
 import type { Session } from "../session.ts";
 
 export interface Payee {
@@ -17,18 +17,6 @@ export async function payeeOf(
 ): Promise<Payee> {
   const [found, name] = await Promise.all([session.readCard(account), session.contacts.verifiedName(account, card)]);
   return { account, coop: found.card.coop, card: name ? card : undefined, hasFalseName: card !== undefined && !name };
-}
-
-export async function makerOf(session: Session, link: LinkOf<"pay">): Promise<Payee> {
-  const { client, once } = session.connection;
-  const [isSame, payee] = await Promise.all([
-    namesItsMaker(client, link, once),
-    payeeOf(session, link.account, link.card),
-  ]);
-  if (isSame) return payee;
-  throw new RangeError(
-    `A rescue of the network may have given the number ${accountName(link.account)} to somebody else since this link was made. Ask for a new one.`,
-  );
 }
 
 export function PayeeName({ payee: { account, coop, card, hasFalseName } }: { payee: Payee }) {

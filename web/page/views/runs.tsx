@@ -1,9 +1,11 @@
 /** A treasury's pay runs: officers approve one, and any of its devices sends it. */
+
 import { useSignal } from "@preact/signals";
 import {
   type Account,
   accountName,
   equal,
+  hasAccount,
   isLocked,
   NoAnswer,
   PaymentRun,
@@ -97,7 +99,8 @@ function Payees({ session, rows, payer }: { session: Session; rows: readonly Row
 export function ApproveRun({ session, account }: Governed) {
   const review = async (field: Fields, data: FormData) => {
     const asked = await runIn(field, data);
-    const { value: known, accountCount } = await session.connection.read(queries.run(account, asked.id.name));
+    const reading = await session.connection.read(queries.run(account, asked.id.name));
+    const known = reading.value;
     const treasury = await session.read(account);
     const { access, record } = treasury;
     const run = runAsKnown(asked, known, access);
@@ -107,7 +110,7 @@ export function ApproveRun({ session, account }: Governed) {
         `The run “${known.id.name}” has paid ${progressWords(progress)}. A new run needs a new name.`,
       );
     }
-    const stray = run.rows.find(({ recipient }) => recipient >= accountCount);
+    const stray = run.rows.find(({ recipient }) => !hasAccount(reading, recipient));
     if (stray) throw new RangeError(`There is no account ${accountName(stray.recipient)}.`);
     if (!known) {
       const { client, once } = session.connection;

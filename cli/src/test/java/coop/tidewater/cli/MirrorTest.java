@@ -229,6 +229,43 @@ class MirrorTest {
     }
 
     @Test
+    void itHasTheAccountsThatAreOpenedAfterARescue(@TempDir Path folder) throws Exception {
+        var tables = new MirroredTables(folder.resolve("books.db").toString());
+        try (var network = new SmallNetwork(folder, true)) {
+            network.succeeds("pay bob 1 --as alice --node " + network.config().api());
+            network.stopFirst();
+            FolderAfterARescueTest.rescueFromTheFirstDisk(network);
+            List.of(
+                            "key new dana",
+                            "key new erin",
+                            "enrol dana --as steward",
+                            "enrol erin --as steward",
+                            "pay dana 3 --as alice",
+                            "pay erin 4 --as alice",
+                            "member close --as dana",
+                            "member close --now --as dana")
+                    .forEach(network::succeeds);
+            String link = network.succeeds("claim invoice erin Eggs 2 --as bob")
+                    .lines()
+                    .filter(line -> line.contains("#go/"))
+                    .findFirst()
+                    .orElseThrow();
+            network.succeeds(command(tables) + " --once");
+            assertThat(tables.rows("select balance from accounts where account > 1000 order by account"))
+                    .containsExactly("3", "4");
+            assertThat(tables.rows("select outstanding from claims where debtor > 1000"))
+                    .containsExactly("2");
+
+            network.succeeds("link pay " + link + " 2 --as carol");
+            network.succeeds(command(tables) + " --once");
+
+            assertThat(tables.rows("select outstanding from claims where debtor > 1000"))
+                    .containsExactly("0");
+            tables.requireProvedStatements(network);
+        }
+    }
+
+    @Test
     void aRescueDuringTheFirstLoadSpoilsNoBalanceAndStopsNothing(@TempDir Path folder) throws Exception {
         var early = new MirroredTables(folder.resolve("early.db").toString());
         var late = new MirroredTables(folder.resolve("late.db").toString());

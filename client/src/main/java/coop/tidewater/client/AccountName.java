@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
  * MOD 97-10, as in an IBAN, which catches every single wrong digit and every swap of two neighbours.
  */
 public final class AccountName {
-    private static final Pattern FORM = Pattern.compile("#?(0|[1-9][0-9]{0,9})\\p{Pd}([0-9]{2})");
+    private static final Pattern FORM = Pattern.compile("#?(0|[1-9][0-9]{0,17})\\p{Pd}([0-9]{2})");
 
     private AccountName() {}
 

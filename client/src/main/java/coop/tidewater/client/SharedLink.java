@@ -10,8 +10,8 @@ import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.state.AccountCard;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -54,7 +54,7 @@ public sealed interface SharedLink {
             case 2 -> PaymentRequest.decode(in, false);
             case 3 -> new Device(in.varint(), NewKey.decode(in));
             case 4 -> PaymentRequest.decode(in, true);
-            case 5 -> PaymentRequest.decodeAfterARescue(in);
+            case 5 -> PaymentRequest.decodeWithSeries(in);
             default -> throw new MalformedException("a link is of an unknown kind");
         };
     }
@@ -167,7 +167,7 @@ public sealed interface SharedLink {
     /**
      * @param amount 0 if the payer chooses. Such a link is also how a name is handed on
      * @param madeSecond tells the request from another for the same thing. 0 if the link does not say
-     * @param history in which it was made. Before paying, ask whether it {@linkplain #namesItsMaker names its maker} still
+     * @param debtorSeries what an invoice's {@link #code} has no room for. Otherwise 0
      */
     record PaymentRequest(
             int networkTag,
@@ -176,7 +176,7 @@ public sealed interface SharedLink {
             long amount,
             String reference,
             long madeSecond,
-            HistoryId history)
+            int debtorSeries)
             implements SharedLink {
         public PaymentRequest {
             MalformedException.require(
@@ -187,19 +187,21 @@ public sealed interface SharedLink {
                             + Operation.Transfer.MAX_REFERENCE_BYTES + " bytes");
         }
 
-        /** For a network that was never rescued, or an account that is older than its rescues. */
         public PaymentRequest(
                 int networkTag, long account, Optional<NameCard> card, long amount, String reference, long madeSecond) {
-            this(networkTag, account, card, amount, reference, madeSecond, HistoryId.FIRST);
+            this(networkTag, account, card, amount, reference, madeSecond, 0);
         }
 
-        public PaymentRequest madeIn(HistoryId other) {
-            return new PaymentRequest(networkTag, account, card, amount, reference, madeSecond, other);
+        /** The link of the invoice with that code. */
+        public PaymentRequest withCode(ClaimCode code) {
+            int series = Math.toIntExact(Numbering.seriesOf(code.debtor()));
+            return new PaymentRequest(networkTag, account, card, amount, reference, code.asMade(), series);
         }
 
-        /** False if a rescue may have given its account's number to somebody else since. It blocks. */
-        public boolean namesItsMaker(LedgerClient client) {
-            return client.isSameAccount(account, history).join();
+        /** If it is an invoice's. */
+        public Optional<ClaimCode> code() {
+            return ClaimCode.in(madeSecond)
+                    .map(read -> new ClaimCode(Numbering.numberOf(debtorSeries, read.debtor()), read.secret()));
         }
 
         public static int tagOf(Hash network) {
@@ -220,14 +222,18 @@ public sealed interface SharedLink {
         public Optional<Debt> debt() {
             return amount == 0
                     ? Optional.empty()
-                    : Optional.of(ClaimCode.in(madeSecond)
-                            .<Debt>map(code -> new Debt.Invoice(account, reference, code.debtor(), code.secret()))
-                            .orElseGet(() -> new Debt.Request(account, reference, amount, madeSecond)));
+                    : Optional.of(
+                            code().<Debt>map(code -> new Debt.Invoice(account, reference, code.debtor(), code.secret()))
+                                    .orElseGet(() -> new Debt.Request(account, reference, amount, madeSecond)));
         }
 
-        private static PaymentRequest decodeAfterARescue(Decoder in) {
-            HistoryId history = HistoryId.decodeLater(in);
-            return decode(in, true).madeIn(history);
+        private static PaymentRequest decodeWithSeries(Decoder in) {
+            int series = in.varint(Integer.MAX_VALUE - 1);
+            PaymentRequest rest = decode(in, true);
+            ClaimCode code = rest.code()
+                    .filter(read -> series > 0 && read.debtor() >= 0 && read.debtor() < Numbering.PLACES)
+                    .orElseThrow(() -> new MalformedException("a link has a series, and no debtor"));
+            return rest.withCode(new ClaimCode(Numbering.numberOf(series, code.debtor()), code.secret()));
         }
 
         private static PaymentRequest decode(Decoder in, boolean isDated) {
@@ -242,16 +248,16 @@ public sealed interface SharedLink {
 
         @Override
         public void encode(Encoder out) {
-            if (history.isFirst()) {
+            if (debtorSeries == 0) {
                 out.octet(madeSecond > 0 ? 4 : 2);
             } else {
-                history.encodeLater(out.octet(5));
+                out.octet(5).varint(debtorSeries);
             }
             out.raw(ByteBuffer.allocate(Integer.BYTES).putInt(networkTag).array());
             out.varint(account).flag(card.isPresent());
             card.ifPresent(found -> found.encode(out));
             out.varint(amount).text(reference);
-            if (madeSecond > 0 || !history.isFirst()) {
+            if (madeSecond > 0) {
                 out.varint(madeSecond);
             }
         }

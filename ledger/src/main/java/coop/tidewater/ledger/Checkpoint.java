@@ -9,6 +9,7 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
 
@@ -19,14 +20,21 @@ import coop.tidewater.protocol.wire.Decoder;
  * @param ordinal how many segments of the {@link ReceiptIndex} are closed. Every snapshot closes one, so it also tells those apart
  * @param restoredMillis the time of the last block that was reached by a snapshot, or 0
  * @param stalledMillis as in the {@link StateSummary}. No table holds it
+ * @param numbering likewise
  */
 public record Checkpoint(
-        Hash network, long ordinal, Anchor anchor, long postCount, long restoredMillis, long stalledMillis) {
+        Hash network,
+        long ordinal,
+        Anchor anchor,
+        long postCount,
+        long restoredMillis,
+        long stalledMillis,
+        Numbering numbering) {
     /** How long a member can count on getting an action's receipt again. */
     private static final long RECEIPT_MEMORY_MILLIS = 10 * 60_000;
 
     public static Checkpoint founding(Genesis genesis, long postCount) {
-        return new Checkpoint(genesis.hash(), 0, Anchor.of(genesis), postCount, 0, 0);
+        return new Checkpoint(genesis.hash(), 0, Anchor.of(genesis), postCount, 0, 0, Numbering.UNRESCUED);
     }
 
     /** A store that has none is empty, and so holds no state with the genesis's root. */
@@ -47,12 +55,14 @@ public record Checkpoint(
                 block,
                 state.posts().count(),
                 restoredMillis,
-                state.stalledMillis());
+                state.stalledMillis(),
+                state.numbering());
     }
 
     Checkpoint restoredTo(Anchor block, StateSummary state) {
         long millis = block.header().position() == 0 ? 0 : block.header().timeMillis();
-        return new Checkpoint(network, ordinal + 1, block, state.posts().count(), millis, state.stalledMillis());
+        return new Checkpoint(
+                network, ordinal + 1, block, state.posts().count(), millis, state.stalledMillis(), state.numbering());
     }
 
     private static Checkpoint decode(Decoder in) {
@@ -62,7 +72,8 @@ public record Checkpoint(
                 Anchor.decode(in),
                 in.varint(),
                 in.varint(),
-                in.remaining() > 0 ? in.varint() : 0);
+                in.remaining() > 0 ? in.varint() : 0,
+                in.remaining() > 0 ? new Numbering(in.list(Integer.MAX_VALUE, Decoder::varint)) : Numbering.UNRESCUED);
     }
 
     public Run toRun() {
@@ -70,9 +81,9 @@ public record Checkpoint(
             network.encode(out);
             anchor.encode(out.varint(ordinal));
             out.varint(postCount).varint(restoredMillis);
-            // Until the vote for version 4 there is none, and the release before can still read this.
-            if (stalledMillis > 0) {
-                out.varint(stalledMillis);
+            // Until the vote for version 4 there is neither, and the release before can still read this.
+            if (stalledMillis > 0 || !numbering.firsts().isEmpty()) {
+                out.varint(stalledMillis).list(numbering.firsts(), (first, to) -> to.varint(first));
             }
         });
     }

@@ -63,6 +63,7 @@ public record LoadedState(
                     checkpoint.anchor(),
                     checkpoint.postCount(),
                     new RunningTime(checkpoint.stalledMillis()),
+                    checkpoint.numbering(),
                     cells.get());
         } catch (NotHeldException notWhole) {
             free.run();

@@ -20,6 +20,7 @@ import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.StateSummary;
@@ -47,7 +48,7 @@ class ListsTest {
         var stops = new HashMap<Long, Map<ClaimKey, RentStop>>();
         var expected = new HashMap<List<Object>, Map<Long, Object>>();
         for (long each = 0; each < summary.accounts().count(); each++) {
-            long number = each;
+            long number = summary.numbering().numberAt(each);
             Account account = Town.read(ledger, new Query.OfAccount(number)).orElseThrow();
             BiConsumer<List<Object>, Object> expect = (list, value) ->
                     expected.computeIfAbsent(list, _ -> new HashMap<>()).put(number, value);
@@ -76,18 +77,20 @@ class ListsTest {
                                 termsOf(Tenancy.of(account, rent.recipient()))));
             });
         }
-        for (long owner = 0;
-                owner < summary.extentOf(Sorts.TENANTS.ownerKind().table()).count();
-                owner++) {
+        for (long place = 0; place < summary.accounts().count(); place++) {
+            long owner = summary.numbering().numberAt(place);
             assertThat(Town.list(ledger, Sorts.RENT_STOPS, owner, ClaimKey.firstOf(0)))
                     .as("the pending stops of %d", owner)
                     .isEqualTo(stops.getOrDefault(owner, Map.of()));
         }
         for (Sort<Long, ?> sort :
                 List.of(Sorts.ACCOUNTS, Sorts.MEMBERS, Sorts.MODERATORS, Sorts.INVITED, Sorts.WARDS, Sorts.TENANTS)) {
-            for (long owner = 0;
-                    owner < summary.extentOf(sort.ownerKind().table()).count();
-                    owner++) {
+            for (long place = 0;
+                    place < summary.extentOf(sort.ownerKind().table()).count();
+                    place++) {
+                long owner = sort.ownerKind() == Owner.Kind.ACCOUNT
+                        ? summary.numbering().numberAt(place)
+                        : place;
                 var listed = new HashMap<Long, Object>(Town.list(ledger, sort, owner));
                 listed.replaceAll((_, value) -> value instanceof List<?> rents ? termsOf(rents) : value);
                 assertThat(listed)

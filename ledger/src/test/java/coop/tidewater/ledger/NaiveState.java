@@ -16,6 +16,7 @@ import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
 import coop.tidewater.protocol.state.NumberedAccount;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PageRef;
 import coop.tidewater.protocol.state.Post;
@@ -172,13 +173,24 @@ final class NaiveState implements Records {
                                 extent(periodList),
                                 extent(sealingList)),
                         governance.archives().released().volumes(),
-                        runningTime.stalledMillis())
+                        runningTime.stalledMillis(),
+                        numbering())
                 .root();
     }
 
     @Override
     public RunningTime runningTime() {
         return runningTime;
+    }
+
+    @Override
+    public Numbering numbering() {
+        return Numbering.UNRESCUED;
+    }
+
+    @Override
+    public void setNumbering(Numbering changed) {
+        throw new UnsupportedOperationException("it is never rescued");
     }
 
     /** It has its accounts in block time, and so must change each. */

@@ -3,7 +3,6 @@ package coop.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.execution.CheckedEvent;
-import coop.tidewater.ledger.rules.RetiredAccounts;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
@@ -19,18 +18,20 @@ import coop.tidewater.protocol.records.RecordWrite;
 import coop.tidewater.protocol.records.SpaceRecord;
 import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.state.Change;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rescue gives up a newcomer's enrolment and a payment to her, and another newcomer is enrolled. */
 class RenumberedTest {
     private static final long MINUTE_MILLIS = 60_000;
 
-    private final Town town = new Town();
+    private Town town = new Town();
 
     @Test
     void theLostPaymentDoesNotPayHim() {
@@ -38,13 +39,38 @@ class RenumberedTest {
     }
 
     @Test
-    void norIfHundredsWereLost() {
-        assertThat(hisBalanceAfterLosing(RetiredAccounts.COUNT)).isZero();
+    void norIfThousandsWereLost() {
+        assertThat(hisBalanceAfterLosing(2_500)).isZero();
     }
 
     @Test
-    void norIfMoreWere() {
-        assertThat(hisBalanceAfterLosing(RetiredAccounts.COUNT + 1)).isZero();
+    void noneOfThousandsOfLostNumbersIsGivenOutAgain() {
+        List<Long> lost = enrolMany(2_500, town.open());
+
+        assertThat(enrolMany(2_500, rescued())).doesNotContainAnyElementsOf(lost);
+    }
+
+    @Test
+    void norAfterARescueFromBeforeSeveralThatFollowedOneAnother() {
+        var given = new ArrayList<Long>();
+        for (int branch = 0; branch < 5; branch++) {
+            Ledger ledger = town.open();
+            for (int rescue = 0; rescue < 4; rescue++) {
+                ledger.certify(Town.certified(ledger.restart(Hash.of(new byte[branch]))));
+                given.add(enrol("newcomer " + rescue, ledger));
+            }
+            assertThat(given.subList(4 * branch, given.size()))
+                    .isSorted()
+                    .allMatch(each -> ledger.account(each).isPresent());
+        }
+
+        assertThat(given).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aRescueAddsNoRecord() {
+        assertThat(rescued().books().state().certifiedSummary().accounts())
+                .isEqualTo(town.open().books().state().certifiedSummary().accounts());
     }
 
     @Test
@@ -81,7 +107,7 @@ class RenumberedTest {
         Ledger ledger = town.open();
         ledger.certify(Town.certified(ledger.restart(Hash.of(new byte[1]))));
 
-        assertThat(enrol("fred", ledger)).isEqualTo(payment.recipient());
+        enrol("fred", ledger);
         assertThat(town.order(ledger, lost).size()).isZero();
         assertThat(ledger.standing(lost))
                 .as("this history cannot know that it is over")
@@ -89,7 +115,6 @@ class RenumberedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-operate2-1: a bare number names no history", withExceptions = AssertionError.class)
     void norDoesAnOldSheetPayAStrangerThen() {
         long inTheSheet = enrol("erin", rescued());
         Ledger ledger = town.open();
@@ -240,7 +265,7 @@ class RenumberedTest {
         long hers = enrol("dana", town.open());
 
         assertThat(town.perform(rescued(), 1, new Operation.Transfer(hers, 20)).verdict())
-                .isEqualTo(Verdict.ACCOUNT_CLOSED);
+                .isEqualTo(Verdict.NO_SUCH_ACCOUNT);
     }
 
     @Test
@@ -248,14 +273,12 @@ class RenumberedTest {
         long hers = enrol("dana", town.open());
         var offer = new Operation.OfferAccount(NewKey.forEnrolment(Town.key("ticket")), 600, OptionalLong.of(hers));
 
-        assertThat(town.perform(rescued(), Town.STEWARD, offer).verdict()).isEqualTo(Verdict.ACCOUNT_CLOSED);
+        assertThat(town.perform(rescued(), Town.STEWARD, offer).verdict()).isEqualTo(Verdict.NO_SUCH_ACCOUNT);
     }
 
     private long hisBalanceAfterLosing(int enrolments) {
         Ledger abandoned = town.open();
-        for (int other = 1; other < enrolments; other++) {
-            enrol("other " + other, abandoned);
-        }
+        enrolMany(enrolments - 1, abandoned);
         Action lost = town.action(1, new Operation.Transfer(enrol("dana", abandoned), 20));
         Ledger rescued = rescued();
         long his = enrol("erin", rescued);
@@ -263,6 +286,12 @@ class RenumberedTest {
         town.order(rescued, lost);
 
         return rescued.account(his).orElseThrow().balance();
+    }
+
+    private List<Long> enrolMany(int count, Ledger ledger) {
+        return IntStream.range(0, count)
+                .mapToObj(each -> enrol("other " + each, ledger))
+                .toList();
     }
 
     private Ledger rescued() {
@@ -275,5 +304,151 @@ class RenumberedTest {
         return town.perform(ledger, Town.STEWARD, new Operation.Enrol(NewKey.forEnrolment(Town.key(name))))
                 .created()
                 .orElseThrow();
+    }
+
+    /** The frozen rules tell an old action by its expiry, and retire a thousand numbers. */
+    @Nested
+    class InVersion3 {
+        private static final long LONGEST_LIFE_MILLIS = 21 * MINUTE_MILLIS;
+        private static final int RETIRED_ACCOUNTS = 1_000;
+
+        /** As late as a library makes it. */
+        private final long oldExpiryMillis = town.nowMillis() + 20 * MINUTE_MILLIS + 33_000;
+
+        InVersion3() {
+            town = Town.inVersion(Version.THIRD);
+        }
+
+        @Test
+        void theLostPaymentDoesNotPayHim() {
+            assertThat(hisBalanceAfterLosing(1)).isZero();
+        }
+
+        @Test
+        void norIfHundredsWereLost() {
+            assertThat(hisBalanceAfterLosing(RETIRED_ACCOUNTS)).isZero();
+        }
+
+        @Test
+        void anActionThatWasSignedBeforeTheRescueNamesNothingThatWasMadeAfterIt() {
+            Ledger ledger = rescued();
+            town.pass(MINUTE_MILLIS);
+
+            assertOnlyNewActionsCanDo(onNewThings("erin", ledger), ledger);
+        }
+
+        @Test
+        void norAfterASecondRescue() {
+            Ledger ledger = rescued();
+            town.pass(MINUTE_MILLIS);
+            List<Operation> between = onNewThings("erin", ledger);
+            ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
+            town.pass(MINUTE_MILLIS);
+            List<Operation> after = onNewThings("fred", ledger);
+
+            assertOnlyNewActionsCanDo(between, ledger);
+            assertOnlyNewActionsCanDo(after, ledger);
+        }
+
+        @Test
+        void norWithdrawsAnApprovalOfANewProposal() {
+            Ledger ledger = rescued();
+            town.pass(MINUTE_MILLIS);
+            long operator = Town.operator(0);
+            long proposal = town.perform(ledger, operator, new Operation.Propose(new Change.Issue(1, 20)))
+                    .created()
+                    .orElseThrow();
+            Action lost = Action.sign(
+                    ledger.lineage().genesis().hash(),
+                    operator,
+                    Town.keyOf(operator),
+                    town.nextNumber(operator),
+                    oldExpiryMillis,
+                    new Operation.WithdrawApproval(proposal));
+
+            assertThat(town.order(ledger, lost).outcome(0).verdict()).isEqualTo(Verdict.NO_SUCH_PROPOSAL);
+        }
+
+        @Test
+        void itStillNamesWhatIsOlder() {
+            Ledger ledger = town.open();
+            List<Operation> before = onNewThings("dana", ledger);
+            ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
+            town.pass(MINUTE_MILLIS);
+            onNewThings("erin", ledger);
+
+            assertThat(verdictsOn(before, oldExpiryMillis, ledger)).containsOnly(Verdict.DONE);
+        }
+
+        @Test
+        void aProgramThatKnowsOfNoRescueNamesNewThingsOnceTheOldActionsHaveExpired() {
+            Ledger ledger = rescued();
+            town.pass(MINUTE_MILLIS);
+            List<Operation> operations = onNewThings("erin", ledger);
+            town.pass(17 * MINUTE_MILLIS);
+
+            assertThat(verdictsOn(operations, town.nowMillis() + 5 * MINUTE_MILLIS, ledger))
+                    .containsOnly(Verdict.DONE);
+        }
+
+        @Test
+        void whileBlockTimeStandsStillANewActionStillNamesWhatIsNew() {
+            Ledger ledger = rescued();
+
+            assertOnlyNewActionsCanDo(onNewThings("erin", ledger), ledger);
+        }
+
+        @Test
+        void butOneFromBetweenTwoSuchRescuesDoesNot() {
+            Ledger ledger = rescued();
+            long expiryMillis = town.nowMillis() + LONGEST_LIFE_MILLIS + MINUTE_MILLIS;
+            ledger.certify(Town.certified(ledger.restart(Hash.ZERO)));
+
+            assertThat(verdictsOn(onNewThings("erin", ledger), expiryMillis, ledger))
+                    .doesNotContain(Verdict.DONE);
+        }
+
+        private void assertOnlyNewActionsCanDo(List<Operation> operations, Ledger ledger) {
+            assertThat(verdictsOn(operations, oldExpiryMillis, ledger))
+                    .containsExactly(
+                            Verdict.NO_SUCH_ACCOUNT,
+                            Verdict.NO_SUCH_ACCOUNT,
+                            Verdict.NO_SUCH_SPACE,
+                            Verdict.NO_SUCH_POST,
+                            Verdict.NO_SUCH_POLL,
+                            Verdict.VERSION_DIFFERS);
+            assertThat(verdictsOn(operations, town.nowMillis() + LONGEST_LIFE_MILLIS + 1, ledger))
+                    .containsOnly(Verdict.DONE);
+        }
+
+        private List<Verdict> verdictsOn(List<Operation> operations, long expiryMillis, Ledger ledger) {
+            return operations.stream()
+                    .map(operation -> Action.sign(
+                            ledger.lineage().genesis().hash(),
+                            1,
+                            Town.keyOf(1),
+                            town.nextNumber(1),
+                            expiryMillis,
+                            operation))
+                    .map(action -> town.order(ledger, action).outcome(0).verdict())
+                    .toList();
+        }
+
+        @Test
+        void itsPayerKeepsTheMoney() {
+            long hers = enrol("dana", town.open());
+
+            assertThat(town.perform(rescued(), 1, new Operation.Transfer(hers, 20))
+                            .verdict())
+                    .isEqualTo(Verdict.ACCOUNT_CLOSED);
+        }
+
+        @Test
+        void noStewardInvitesAnybodyIntoARetiredNumber() {
+            long hers = enrol("dana", town.open());
+            var offer = new Operation.OfferAccount(NewKey.forEnrolment(Town.key("ticket")), 600, OptionalLong.of(hers));
+
+            assertThat(town.perform(rescued(), Town.STEWARD, offer).verdict()).isEqualTo(Verdict.ACCOUNT_CLOSED);
+        }
     }
 }

@@ -2,6 +2,7 @@ package coop.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.NewKey;
@@ -19,9 +20,9 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Nothing reaches the number of an account whose enrolment a rescue gave up. */
+/** Nothing reaches the number of an account whose enrolment a rescue under version 3 gave up, after the upgrade either. */
 class RetiredNumbersTest {
-    private final Town town = new Town();
+    private final Town town = Town.inVersion(Version.THIRD);
     private final long lost = town.perform(
                     town.open(), Town.STEWARD, new Operation.Enrol(NewKey.forEnrolment(Town.key("dana"))))
             .created()
@@ -31,6 +32,7 @@ class RetiredNumbersTest {
     @BeforeEach
     void rescue() {
         rescued.certify(Town.certified(rescued.restart(Hash.ZERO)));
+        town.upgrade(rescued);
     }
 
     @Test

@@ -5,6 +5,8 @@ import coop.tidewater.client.Lists;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.AccountCard;
+import coop.tidewater.protocol.state.Numbering;
+import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,32 +23,34 @@ import java.util.stream.LongStream;
  */
 record AccountSearch(LedgerClient client, int coop, Runnable giveWay) {
     /** Each part reads every co-op's list, and a failure repeats it. */
-    private static final int NUMBERS_PER_PART = 1 << 18;
+    private static final int PLACES_PER_PART = 1 << 18;
 
     private static final int CARDS_AT_ONCE = 8;
 
     record Part(List<Long> accounts, OptionalLong next) {}
 
-    /** It has the listed ones too, since one may close before the mirror next reads the list. */
+    /** From that place of the table. It has the listed ones too, since one may close before the mirror next reads the list. */
     Part from(long first) {
-        long end = first + NUMBERS_PER_PART;
-        boolean hasMore =
-                client.readNewest(new Query.OfCard(end)).join().value().isPresent();
+        long end = first + PLACES_PER_PART;
+        client.readNewest(new Query.OfCard(0)).join(); // So that the next answer is no older.
+        StateSummary state = client.answer(new Query.OfCard(0)).join().proof().summary();
+        Numbering numbering = state.numbering();
         var found = new ArrayList<Long>();
         var listed = new BitSet();
         for (int each = 0; client.read(new Query.OfCoop(each)).join().value().isPresent(); each++) {
             giveWay.run();
-            List<Long> accounts = Lists.of(client, Sorts.ACCOUNTS, each, first)
+            List<Long> accounts = Lists.of(client, Sorts.ACCOUNTS, each, numbering.numberAt(first))
                     .map(Map.Entry::getKey)
-                    .takeWhile(account -> account < end)
+                    .takeWhile(account -> Numbering.placeOf(account) < end)
                     .toList();
-            accounts.forEach(account -> listed.set((int) (account - first)));
+            accounts.forEach(account -> listed.set((int) (Numbering.placeOf(account) - first)));
             if (each == coop) {
                 found.addAll(accounts);
             }
         }
         LongStream.range(first, end)
-                .filter(account -> !listed.get((int) (account - first)))
+                .filter(place -> !listed.get((int) (place - first)))
+                .map(numbering::numberAt)
                 .boxed()
                 .gather(Gatherers.mapConcurrent(CARDS_AT_ONCE, account -> {
                     giveWay.run();
@@ -57,10 +61,10 @@ record AccountSearch(LedgerClient client, int coop, Runnable giveWay) {
                 .takeWhile(card -> card.getValue().isPresent())
                 .filter(card -> isAMembers(card.getValue().orElseThrow()))
                 .forEach(card -> found.add(card.getKey()));
-        return new Part(found, hasMore ? OptionalLong.of(end) : OptionalLong.empty());
+        return new Part(found, state.accounts().count() > end ? OptionalLong.of(end) : OptionalLong.empty());
     }
 
-    /** The accounts by which a rescue retires numbers were never anybody's. */
+    /** The accounts by which a rescue under version 3 retires numbers were never anybody's. */
     private boolean isAMembers(AccountCard card) {
         return card.coop() == coop && !card.key().equals(PublicKey.nobodys());
     }

@@ -24,6 +24,7 @@ import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.wire.Encoder;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -48,6 +49,9 @@ final class ClaimRows {
     /** Those between whom something may be owed. No other payment needs a read. */
     private final Set<Parties> owing;
 
+    /** Of the debtors that it has met, since a code has only a debtor's place. */
+    private Numbering numbering = Numbering.UNRESCUED;
+
     ClaimRows(LedgerClient client, Database database, RefreshQueue refreshes, AccountRows accounts) {
         this.client = client;
         this.database = database;
@@ -58,6 +62,11 @@ final class ClaimRows {
                 select creditor, coalesce(debtor, ?) from claims where outstanding > 0
                 union select creditor, debtor from debts
                 union select recipient, payer from rents""", row -> new Parties(row.getLong(1), row.getLong(2)), ClaimKey.ANYBODY));
+        owing.forEach(this::meet);
+    }
+
+    private void meet(Parties parties) {
+        numbering = numbering.including(parties.debtor);
     }
 
     /**
@@ -107,7 +116,10 @@ final class ClaimRows {
                         paid.debt().creditor(),
                         paid.debt() instanceof Debt.Invoice invoice ? invoice.debtor() : paid.payer()));
             case Operation.PayRequest request ->
-                ClaimCode.in(request.madeSecond()).map(code -> new Parties(request.recipient(), code.debtor())).stream()
+                ClaimCode.in(request.madeSecond())
+                        .map(code -> new Parties(
+                                request.recipient(), code.numbered(numbering).debtor()))
+                        .stream()
                         .toList();
             case Operation.Vote(long payer, Motion.Grant(Mandate.Monthly rent)) ->
                 List.of(new Parties(rent.recipient(), payer));
@@ -124,6 +136,7 @@ final class ClaimRows {
     }
 
     private void ask(Parties parties) {
+        meet(parties);
         if (accounts.follows(parties.creditor)) {
             refreshes.ask(claimsOf(parties));
         }
@@ -194,7 +207,9 @@ final class ClaimRows {
     private void insert(String table, Due due) {
         Claim claim = due.claim();
         if (claim.isOpen()) {
-            owing.add(new Parties(due.creditor(), due.debtor()));
+            var parties = new Parties(due.creditor(), due.debtor());
+            owing.add(parties);
+            meet(parties);
         }
         database.queue(
                 "insert into " + table + " values (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",

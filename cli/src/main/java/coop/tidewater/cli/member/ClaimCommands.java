@@ -126,13 +126,13 @@ public final class ClaimCommands {
         LinkCommands.print(
                 party.acting.home(),
                 new SharedLink.PaymentRequest(
-                        tag,
-                        party.own(),
-                        Optional.empty(),
-                        bill.amount(),
-                        invoice.claim().name(),
-                        invoice.code().asMade(),
-                        party.acting.history()),
+                                tag,
+                                party.own(),
+                                Optional.empty(),
+                                bill.amount(),
+                                invoice.claim().name(),
+                                0)
+                        .withCode(invoice.code()),
                 page);
     }
 

@@ -159,11 +159,7 @@ public final class LinkCommands {
             if (!card.isOf(number, session.client()).join()) {
                 throw new CommandException("only a steward of that account's co-op can vouch for its name");
             }
-            print(
-                    acting.home(),
-                    request(acting.wallet(), number, Optional.of(card), 0, "")
-                            .madeIn(session.client().clock().history()),
-                    page);
+            print(acting.home(), request(acting.wallet(), number, Optional.of(card), 0, ""), page);
         }
     }
 
@@ -190,17 +186,15 @@ public final class LinkCommands {
         Wallet wallet = home.wallet();
         var named = payee.contains(SharedLink.MARK)
                 ? requestIn(payee, wallet)
-                : request(wallet, wallet.account(payee), Optional.empty(), 0, "")
-                        .madeIn(online.history());
+                : request(wallet, wallet.account(payee), Optional.empty(), 0, "");
         print(
                 home,
                 request(
-                                wallet,
-                                named.account(),
-                                named.card(),
-                                amount == null ? 0 : online.unit().parse(amount),
-                                reference)
-                        .madeIn(named.history()),
+                        wallet,
+                        named.account(),
+                        named.card(),
+                        amount == null ? 0 : online.unit().parse(amount),
+                        reference),
                 page);
     }
 
@@ -215,7 +209,7 @@ public final class LinkCommands {
         try (Session session = online.open()) {
             SharedLink.PaymentRequest request = requestIn(link, online.home().wallet());
             online.home().say(describe(request, session));
-            ClaimCode.in(request.madeSecond()).ifPresent(code -> online.home().say(standingOf(request, code, session)));
+            request.code().ifPresent(code -> online.home().say(standingOf(request, code, session)));
             if (payer != null && request.debt().orElse(null) instanceof Debt.Request asked) {
                 long account = online.home().wallet().account(payer);
                 boolean isOpen = session.duesOf(account)
@@ -280,7 +274,7 @@ public final class LinkCommands {
         SharedLink.PaymentRequest request = requestIn(link, acting.wallet());
         acting.perform(session -> {
             long amount = session.unit().parse(agreed);
-            if (request.amount() != 0 && ClaimCode.in(request.madeSecond()).isEmpty() && request.amount() != amount) {
+            if (request.amount() != 0 && request.code().isEmpty() && request.amount() != amount) {
                 throw new CommandException(
                         "the request is for " + session.unit().format(request.amount()));
             }
@@ -288,7 +282,7 @@ public final class LinkCommands {
             if (paid == null) {
                 return treasury.applyTo(request, amount, OptionalLong.empty(), acting, session);
             }
-            if (ClaimCode.in(request.madeSecond()).isEmpty()) {
+            if (request.code().isEmpty()) {
                 throw new CommandException("--paid is for a part of an invoice");
             }
             acting.statePart();
@@ -299,10 +293,6 @@ public final class LinkCommands {
 
     private static String describe(SharedLink.PaymentRequest request, Session session) {
         String account = AccountName.of(request.account());
-        if (!request.namesItsMaker(session.client())) {
-            throw new CommandException("a rescue of the network may have given the number " + account
-                    + " to somebody else since that link was made. Ask for a new one");
-        }
         int coop = session.card(request.account()).coop();
         if (request.card()
                 .filter(card -> !card.isOf(request.account(), session.client()).join())

@@ -25,7 +25,6 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.roster.HistoryId;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -98,10 +97,6 @@ public final class Acting {
     }
 
     /** For a command that does more than send one action. */
-    public HistoryId history() throws IOException {
-        return sending.online().history();
-    }
-
     public Session open() throws IOException {
         if (signOnly) {
             throw new CommandException("--sign-only is for a command that sends a single action");

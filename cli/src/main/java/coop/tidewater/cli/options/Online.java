@@ -3,25 +3,18 @@ package coop.tidewater.cli.options;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
-import coop.tidewater.client.Cards;
 import coop.tidewater.client.Patience;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.roster.HistoryId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that asks the network. */
 public final class Online {
-    private static final Duration ASKING_FOR_RESCUES = Duration.ofSeconds(5);
-
     @Mixin
     private Home home;
 
@@ -85,23 +78,6 @@ public final class Online {
     public Unit unit() throws IOException {
         try (Session session = open()) {
             return session.unit();
-        }
-    }
-
-    /** The one that the network is in. A link can be made with no node at hand, and then names the one that the wallet has last heard of. */
-    public HistoryId history() throws IOException {
-        unit();
-        try (Session session = openToSign(Patience.STANDARD)) {
-            Duration wait = Collections.min(List.of(timeout(), ASKING_FOR_RESCUES));
-            try {
-                session.dating(Cards.of(session.client(), 0)
-                        .orTimeout(wait.toMillis(), TimeUnit.MILLISECONDS)
-                        .join());
-            } catch (CompletionException unanswered) {
-                home.warn(
-                        "no node has answered. If the network has been rescued meanwhile, payers may need a new link");
-            }
-            return session.client().clock().history();
         }
     }
 

@@ -13,6 +13,7 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimCode;
+import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.proof.Query;
@@ -81,7 +82,7 @@ final class Planner {
         var invoice = new Debt.Invoice(
                 request.recipient(),
                 request.reference(),
-                code.get().debtor(),
+                code.get().isOf(payer) ? payer : ClaimKey.ANYBODY,
                 code.get().secret());
         // Only its parties can read what is paid of it. For others, the old form pays whatever that is.
         Optional<Long> paid = invoice.debtor() == payer && namesDebts() && present.isPresent()

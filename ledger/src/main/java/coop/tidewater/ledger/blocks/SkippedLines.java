@@ -12,6 +12,7 @@ import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -231,6 +232,6 @@ public final class SkippedLines {
     }
 
     private static long keyOf(long ordinal, long account) {
-        return ordinal << Integer.SIZE | account;
+        return ordinal << Integer.SIZE | Numbering.placeOf(account);
     }
 }

@@ -296,7 +296,7 @@ public final class BlockMaker {
                 counted.add(hold);
             }
         }
-        Optional<Ruling> ruling = isRestart ? Optional.of(rules.restart()) : rules.close();
+        Optional<Ruling> ruling = isRestart ? Optional.of(rules.restart(eventsHash)) : rules.close();
 
         var body = new BlockBody(convicting, draft.entries, ruling, counted);
         Roster nextRoster = state.governance().roster();

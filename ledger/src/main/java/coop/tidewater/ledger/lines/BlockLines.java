@@ -3,6 +3,7 @@ package coop.tidewater.ledger.lines;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.util.Arrays;
@@ -21,8 +22,10 @@ public final class BlockLines {
     private final long firstPosition;
     private final long timeMillis;
 
-    /** For each line, its account in the high half and its leaf in the low. */
+    /** For each line, its account's place in the high half and its leaf in the low. */
     private final long[] lines;
+
+    private Numbering numbering = Numbering.UNRESCUED;
 
     public BlockLines(List<BlockBody.Leaf> leaves, long firstPosition, long timeMillis) {
         this.leaves = leaves;
@@ -31,7 +34,10 @@ public final class BlockLines {
         LongStream.Builder unsorted = LongStream.builder();
         for (int index = 0; index < leaves.size(); index++) {
             int leaf = index;
-            StatementLine.forEachParty(leaves.get(leaf), account -> unsorted.add(account << Integer.SIZE | leaf));
+            StatementLine.forEachParty(leaves.get(leaf), account -> {
+                numbering = numbering.including(account);
+                unsorted.add(Numbering.placeOf(account) << Integer.SIZE | leaf);
+            });
         }
         this.lines = unsorted.build().toArray();
         Arrays.sort(lines);
@@ -57,7 +63,7 @@ public final class BlockLines {
     }
 
     private LineChain write(long account, LineChain before, LineLog log) {
-        int found = Arrays.binarySearch(lines, account << Integer.SIZE);
+        int found = Arrays.binarySearch(lines, Numbering.placeOf(account) << Integer.SIZE);
         LineChain chain = before;
         for (int line = found < 0 ? -found - 1 : found; line < lines.length && accountOf(line) == account; line++) {
             int leaf = (int) lines[line];
@@ -67,6 +73,6 @@ public final class BlockLines {
     }
 
     private long accountOf(int line) {
-        return lines[line] >>> Integer.SIZE;
+        return numbering.numberAt(lines[line] >>> Integer.SIZE);
     }
 }

@@ -4,6 +4,7 @@ import coop.tidewater.ledger.archive.ArchiveReader;
 import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.ledger.archive.Checksum;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -14,31 +15,41 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 
 /**
  * What an archive knows of each account: enough to go on writing its lines. It is saved with each final volume, a row of fixed width
- * for each account, so that a binary search over those volumes finds an old action, or an old proof, in a dozen short reads.
+ * at each account's place, so that a binary search over those volumes finds an old action, or an old proof, in a dozen short reads.
  */
 final class ChainTable {
     private static final int ROW_BYTES = 72;
     private static final int ROWS_PER_PART = 1 << 16;
+    private static final int SERIES_AT = 48;
 
     /**
      * @param nextNumber is above every number that the account has used
      * @param unproved how many lines it has had since its last proof
      */
     record Row(LineChain chain, long nextNumber, long unproved, Proof proof) {
-        private static Row of(ByteBuffer row) {
-            return new Row(
-                    new LineChain(row.getLong(), new Hash(row.getLong(), row.getLong(), row.getLong(), row.getLong())),
-                    row.getLong(),
-                    row.getLong(),
-                    new Proof(row.getInt(), row.getLong(), row.getInt()));
+        private static final Row EMPTY = new Row(LineChain.EMPTY, 0, 0, new Proof(0, 0, 0));
+
+        /** The row at the account's place may be of another series, and so somebody else's. */
+        private static Row of(long account, ByteBuffer row) {
+            return seriesIn(row) != Numbering.seriesOf(account)
+                    ? EMPTY
+                    : new Row(
+                            new LineChain(
+                                    row.getLong(),
+                                    new Hash(row.getLong(), row.getLong(), row.getLong(), row.getLong())),
+                            row.getLong(),
+                            (int) row.getLong(),
+                            new Proof(row.getInt(), row.getLong(), row.getInt()));
         }
 
-        private void putIn(ByteBuffer row) {
+        private void putIn(long account, ByteBuffer row) {
             row.putLong(chain.position()).put(chain.head().bytes());
-            row.putLong(nextNumber).putLong(unproved);
+            row.putLong(nextNumber).putInt(Math.toIntExact(Numbering.seriesOf(account)));
+            row.putInt(Math.clamp(unproved, 0, Integer.MAX_VALUE));
             row.putInt(proof.volumes).putLong(proof.offset).putInt(proof.bytes);
         }
 
@@ -71,8 +82,10 @@ final class ChainTable {
 
     /** A row of a table that was saved. An account beyond its end had no lines yet. */
     static Row read(ArchiveReader archive, LineCatalogue.Volume volume, long account) {
+        long place = Numbering.placeOf(account);
         return Row.of(
-                ByteBuffer.wrap(archive.range(partName(volume, account / ROWS_PER_PART), offsetOf(account), ROW_BYTES)
+                account,
+                ByteBuffer.wrap(archive.range(partName(volume, place / ROWS_PER_PART), offsetOf(place), ROW_BYTES)
                         .filter(row -> row.length == ROW_BYTES)
                         .orElseGet(() -> new byte[ROW_BYTES])));
     }
@@ -129,28 +142,41 @@ final class ChainTable {
         });
     }
 
-    long size() {
+    /** Each that may have a row, in order of place. */
+    LongStream accounts() {
+        return LongStream.range(0, size()).map(place -> Numbering.numberOf(seriesIn(rowAt(place)), place));
+    }
+
+    private long size() {
         return (long) parts.size() * ROWS_PER_PART;
     }
 
     Row get(long account) {
-        return Row.of(rowOf(account));
+        return Row.of(account, rowAt(Numbering.placeOf(account)));
     }
 
     void change(long account, UnaryOperator<Row> change) {
-        change.apply(get(account)).putIn(rowOf(account));
+        ByteBuffer row = rowAt(Numbering.placeOf(account));
+        long series = Numbering.seriesOf(account);
+        MalformedException.require(
+                seriesIn(row) == series || (row.getLong(row.position()) == 0 && series <= Integer.MAX_VALUE),
+                "no account has that number");
+        change.apply(get(account)).putIn(account, row);
     }
 
-    private ByteBuffer rowOf(long account) {
-        MalformedException.require(account <= Integer.MAX_VALUE, "no account has so high a number");
-        while (size() <= account) {
+    private static int seriesIn(ByteBuffer row) {
+        return row.getInt(row.position() + SERIES_AT);
+    }
+
+    private ByteBuffer rowAt(long place) {
+        while (size() <= place) {
             parts.add(new byte[ROWS_PER_PART * ROW_BYTES]);
         }
-        return ByteBuffer.wrap(parts.get((int) (account / ROWS_PER_PART)), offsetOf(account), ROW_BYTES);
+        return ByteBuffer.wrap(parts.get((int) (place / ROWS_PER_PART)), offsetOf(place), ROW_BYTES);
     }
 
-    private static int offsetOf(long account) {
-        return (int) (account % ROWS_PER_PART) * ROW_BYTES;
+    private static int offsetOf(long place) {
+        return (int) (place % ROWS_PER_PART) * ROW_BYTES;
     }
 
     private static String partName(LineCatalogue.Volume volume, long part) {

@@ -396,8 +396,7 @@ public final class LineArchive {
     private void prove(int finalVolumes, VolumeObjects objects, ChainTable chains) {
         var proofs = new Encoder();
         askAll(
-                LongStream.range(0, chains.size())
-                        .filter(account -> chains.get(account).unproved() >= shape.linesPerProof),
+                chains.accounts().filter(account -> chains.get(account).unproved() >= shape.linesPerProof),
                 account -> network.account(account, objects.volume().position()),
                 (account, answer) -> {
                     int start = proofs.size();

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * Holds an archive's lines against its blocks. Both lead to a chain for each account, and if those are equal then so is every line.
@@ -107,14 +108,14 @@ public final class LineAudit {
         }
         checkedHeight = next;
         if (next == height) {
-            for (long account = 0; account < Math.max(stored.size(), derived.size()); account++) {
+            LongStream.concat(stored.accounts(), derived.accounts()).forEach(account -> {
                 if (leaps.containsKey(account)
                         || !stored.get(account)
                                 .chain()
                                 .equals(derived.get(account).chain())) {
                     throw new UnprovedException("the lines of account " + account + " are not those of the blocks");
                 }
-            }
+            });
         }
     }
 

@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.lines;
 
 import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
@@ -23,9 +24,10 @@ public final class LineLog implements SortedGroups {
     /** For each line: the chain before it, the number that its account signed plus one, and the line. */
     private final Encoder entries;
 
-    /** For each line, its account in the high half and its place in the low. */
+    /** For each line, its account's place in the high half and its own in the low. */
     private long[] lines;
 
+    private Numbering numbering = Numbering.UNRESCUED;
     private int[] starts;
     private int count;
     private boolean isSorted;
@@ -43,7 +45,8 @@ public final class LineLog implements SortedGroups {
             lines = Arrays.copyOf(lines, 2 * count);
             starts = Arrays.copyOf(starts, 2 * count);
         }
-        lines[count] = account << Integer.SIZE | count;
+        numbering = numbering.including(account);
+        lines[count] = Numbering.placeOf(account) << Integer.SIZE | count;
         starts[count++] = entries.size();
         StatementLine line = StatementLine.of(account, leaf, position, timeMillis);
         before.encode(entries);
@@ -67,14 +70,14 @@ public final class LineLog implements SortedGroups {
 
     private SortedGroups sheetsOf(long account) {
         var sheets = new SheetWriter();
-        new SortedLines(sorted(account, Math.min(account, Integer.MAX_VALUE) + 1), this::entry)
-                .forEachRemaining(sheets);
+        long place = Numbering.placeOf(account);
+        new SortedLines(sorted(place, place + 1), numbering, this::entry).forEachRemaining(sheets);
         return sheets.finish().open();
     }
 
     @Override
     public Iterator<LineGroup> groups() {
-        return new SortedLines(sorted(0, Integer.MAX_VALUE), this::entry);
+        return new SortedLines(sorted(0, Integer.MAX_VALUE), numbering, this::entry);
     }
 
     /** The groups of consecutive blocks, in which an account's lines are joined. */
@@ -82,12 +85,17 @@ public final class LineLog implements SortedGroups {
         var all = new long[blocks.stream().mapToInt(block -> block.count).sum()];
         var blockOf = new int[all.length];
         var firstPlaces = new int[blocks.size() + 1];
+        Numbering numbering = Numbering.UNRESCUED;
         for (int block = 0; block < blocks.size(); block++) {
+            for (long account : blocks.get(block).numbering.firsts()) {
+                numbering = numbering.including(account);
+            }
             firstPlaces[block + 1] = blocks.get(block).copyLinesTo(all, firstPlaces[block]);
             Arrays.fill(blockOf, firstPlaces[block], firstPlaces[block + 1], block);
         }
         return new SortedLines(
                 SortedLines.byAccount(all),
+                numbering,
                 place -> blocks.get(blockOf[place]).entry(place - firstPlaces[blockOf[place]]));
     }
 
@@ -98,16 +106,16 @@ public final class LineLog implements SortedGroups {
         return firstPlace + count;
     }
 
-    private synchronized long[] sorted(long firstAccount, long endAccount) {
+    private synchronized long[] sorted(long firstPlace, long endPlace) {
         if (!isSorted) {
             Arrays.sort(lines, 0, count);
             isSorted = true;
         }
-        return Arrays.copyOfRange(lines, countBelow(firstAccount), countBelow(endAccount));
+        return Arrays.copyOfRange(lines, countBelow(firstPlace), countBelow(endPlace));
     }
 
-    private int countBelow(long account) {
-        int found = Arrays.binarySearch(lines, 0, count, Math.clamp(account, 0L, Integer.MAX_VALUE) << Integer.SIZE);
+    private int countBelow(long place) {
+        int found = Arrays.binarySearch(lines, 0, count, Math.clamp(place, 0L, Integer.MAX_VALUE) << Integer.SIZE);
         return found < 0 ? -found - 1 : found;
     }
 

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.lines;
 
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.wire.Decoder;
@@ -17,6 +18,7 @@ final class SortedLines implements Iterator<LineGroup> {
     private static final int FETCHED_AT_ONCE = 64;
 
     private final long[] lines;
+    private final Numbering numbering;
     private final IntFunction<Decoder> entryAt;
     private final Decoder[] fetched = new Decoder[FETCHED_AT_ONCE];
     private final Encoder encoded = new Encoder();
@@ -25,8 +27,9 @@ final class SortedLines implements Iterator<LineGroup> {
     @SuppressWarnings("UnusedVariable") // Written so that the compiler cannot drop the reads.
     private int prefetched;
 
-    /** @param lines ascending; each has its account in the high half, and the place of its entry in the low */
-    SortedLines(long[] lines, IntFunction<Decoder> entryAt) {
+    /** @param lines ascending; each has its account's place in the high half, and the place of its entry in the low */
+    SortedLines(long[] lines, Numbering numbering, IntFunction<Decoder> entryAt) {
+        this.numbering = numbering;
         this.lines = lines;
         this.entryAt = entryAt;
     }
@@ -65,12 +68,12 @@ final class SortedLines implements Iterator<LineGroup> {
 
     @Override
     public LineGroup next() {
-        long account = lines[next] >>> Integer.SIZE;
+        long place = lines[next] >>> Integer.SIZE;
         int first = next;
         LineChain before = LineChain.EMPTY;
         LineGroup.Numbers signed = LineGroup.Numbers.NONE;
         for (encoded.clear();
-                hasNext() && lines[next] >>> Integer.SIZE == account && encoded.size() < LineGroup.FULL_BYTES;
+                hasNext() && lines[next] >>> Integer.SIZE == place && encoded.size() < LineGroup.FULL_BYTES;
                 next++) {
             if (next % FETCHED_AT_ONCE == 0) {
                 fetch();
@@ -81,7 +84,7 @@ final class SortedLines implements Iterator<LineGroup> {
             signed = signed.and(LineGroup.Numbers.of(in.varint() - 1));
             encoded.raw(in.raw(in.remaining()));
         }
-        return new LineGroup(account, next - first, signed, new LinePage(before, encoded.toBytes()));
+        return new LineGroup(numbering.numberAt(place), next - first, signed, new LinePage(before, encoded.toBytes()));
     }
 
     private void fetch() {

@@ -3,6 +3,7 @@ package coop.tidewater.ledger.rules;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Ruling;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.proof.Evidence;
 import java.util.Optional;
@@ -30,6 +31,6 @@ public interface BlockRules {
     /** Follows {@link #close}, in a block that has taken so many positions. */
     void keepHistory(int positions);
 
-    /** In place of those two: ends the block, and the epoch with it. The next has the same seats. */
-    Ruling restart();
+    /** In place of those two: ends the block, and the epoch with it. The next has the same seats. No two rescues have one nonce. */
+    Ruling restart(Hash nonce);
 }

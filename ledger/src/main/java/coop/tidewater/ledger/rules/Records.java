@@ -7,6 +7,7 @@ import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PageRef;
 import coop.tidewater.protocol.state.Post;
@@ -55,6 +56,11 @@ public interface Records {
     RunningTime runningTime();
 
     void addStall(long millis);
+
+    /** The accounts are given and taken by their numbers, and counted by their places. */
+    Numbering numbering();
+
+    void setNumbering(Numbering changed);
 
     Governance governance();
 

@@ -172,6 +172,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         ofRun(payer, request.reference())),
                 ofNamed(
                         ClaimCode.in(request.madeSecond())
+                                .filter(code -> !code.isOf(payer))
                                 .map(ClaimCode::debtor)
                                 .orElse(payer),
                         request.transfer()));

@@ -39,7 +39,7 @@ public final class Trees {
     }
 
     public boolean hasAccount(long number) {
-        return number < records.accounts().count();
+        return records.numbering().find(number) < records.accounts().count();
     }
 
     void seal() {

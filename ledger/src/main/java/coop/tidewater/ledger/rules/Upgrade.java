@@ -19,7 +19,8 @@ final class Upgrade {
     static void run(Records records, Trees trees, Meter meter, BlockContext block) {
         var debts = new DebtsOfVersion3(records, trees, meter, block);
         var members = new Memberships(records, trees, meter);
-        for (long number = 0; number < records.accounts().count(); number++) {
+        for (long place = 0; place < records.accounts().count(); place++) {
+            long number = records.numbering().numberAt(place);
             Account account = records.accounts().peek(number);
             debts.convert(number, account);
             members.listOldInvitations(number, account.roles());

@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.state;
 
 import coop.tidewater.protocol.event.KeyBook;
+import coop.tidewater.protocol.state.Numbering;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads keys from the accounts' cells, and remembers those that were lately replaced. Nothing here is hashed or saved. */
@@ -20,11 +22,12 @@ final class AccountKeys implements KeyBook {
     /** Some 16 MB. Beyond that it remembers fewer blocks. */
     private static final int MAX_REPLACED_KEYS = 1 << 16;
 
-    private record Replacement(long height, long account) {}
+    private record Replacement(long height, long place) {}
 
     private final HotArray<?> accounts;
+    private final LongUnaryOperator placeOf;
 
-    /** By account, and by the height of the block that replaced each. */
+    /** By the account's place, and by the height of the block that replaced each. */
     private final Map<Long, NavigableMap<Long, byte[]>> replacedKeys = new ConcurrentHashMap<>();
 
     private final Queue<Replacement> oldestFirst = new ArrayDeque<>();
@@ -35,26 +38,27 @@ final class AccountKeys implements KeyBook {
     private volatile Span span;
     private volatile boolean isClosed;
 
-    AccountKeys(HotArray<?> accounts, long height) {
+    AccountKeys(HotArray<?> accounts, LongUnaryOperator placeOf, long height) {
         this.accounts = accounts;
-        this.counts.set(placeOf(height), accounts.certifiedCount());
+        this.placeOf = placeOf;
+        this.counts.set(slotOf(height), accounts.certifiedCount());
         this.span = new Span(height, height);
     }
 
-    private int placeOf(long height) {
+    private int slotOf(long height) {
         return Math.floorMod(height, counts.length());
     }
 
     /** For the writer, which shows the accounts' readers that block in {@code showing}. They must find the old keys here by then. */
     void certify(long height, Runnable showing) {
-        accounts.forEachKeyReplacedByOldest((account, oldKey) -> {
+        accounts.forEachKeyReplacedByOldest((place, oldKey) -> {
             replacedKeys
-                    .computeIfAbsent(account, _ -> new ConcurrentSkipListMap<>())
+                    .computeIfAbsent(place, _ -> new ConcurrentSkipListMap<>())
                     .put(height, oldKey);
-            oldestFirst.add(new Replacement(height, account));
+            oldestFirst.add(new Replacement(height, place));
         });
         showing.run();
-        counts.set(placeOf(height), accounts.certifiedCount());
+        counts.set(slotOf(height), accounts.certifiedCount());
         boolean follows = height == span.lastHeight() + 1;
         span = new Span(follows ? Math.max(span.firstHeight(), height - REMEMBERED_BLOCKS) : height, height);
         while (oldestFirst.size() > MAX_REPLACED_KEYS
@@ -70,10 +74,10 @@ final class AccountKeys implements KeyBook {
 
     private void forget(Replacement old) {
         span = span.within(new Span(old.height, Long.MAX_VALUE));
-        NavigableMap<Long, byte[]> ofAccount = Objects.requireNonNull(replacedKeys.get(old.account));
+        NavigableMap<Long, byte[]> ofAccount = Objects.requireNonNull(replacedKeys.get(old.place));
         ofAccount.remove(old.height);
         if (ofAccount.isEmpty()) {
-            replacedKeys.remove(old.account);
+            replacedKeys.remove(old.place);
         }
     }
 
@@ -85,12 +89,13 @@ final class AccountKeys implements KeyBook {
     /** It reads in the order in which the writer passes a key on: the cell, the undo logs, the replaced keys, and what is forgotten. */
     @Override
     public byte @Nullable [] keyThroughout(Span blocks, long account) {
-        if (account < 0 || account >= counts.get(placeOf(blocks.firstHeight()))) {
+        long place = placeOf.applyAsLong(account);
+        if (place < 0 || place >= counts.get(slotOf(blocks.firstHeight()))) {
             return null;
         }
         try {
-            byte[] key = accounts.certifiedKeyWithoutLock(account);
-            NavigableMap<Long, byte[]> replaced = replacedKeys.isEmpty() ? null : replacedKeys.get(account);
+            byte[] key = accounts.certifiedKeyWithoutLock(place);
+            NavigableMap<Long, byte[]> replaced = replacedKeys.isEmpty() ? null : replacedKeys.get(place);
             Map.Entry<Long, byte[]> next = replaced == null ? null : replaced.higherEntry(blocks.firstHeight());
             if (isClosed
                     || blocks.firstHeight() < span.firstHeight()
@@ -105,9 +110,9 @@ final class AccountKeys implements KeyBook {
 
     @Override
     public void prefetch(long[] wanted) {
-        long count = counts.get(placeOf(span.lastHeight()));
+        long count = counts.get(slotOf(span.lastHeight()));
         var existing = new long[count == 0 ? 0 : wanted.length];
-        Arrays.setAll(existing, index -> Math.clamp(wanted[index], 0L, count - 1));
+        Arrays.setAll(existing, index -> Math.clamp(Numbering.placeOf(wanted[index]), 0L, count - 1));
         try {
             accounts.prefetchKeys(existing);
         } catch (IllegalStateException memoryIsFreed) {

@@ -5,7 +5,7 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.RunningTime;
 import java.util.Optional;
 
-/** The accounts as the rules see them. Their cells have each delay in {@link RunningTime}. */
+/** The accounts as the rules see them, by their numbers. Their cells have each delay in {@link RunningTime}. */
 record AccountsInBlockTime(HotArray<Account> stored, Records state) implements Records.Array<Account> {
     @Override
     public long count() {
@@ -14,23 +14,23 @@ record AccountsInBlockTime(HotArray<Account> stored, Records state) implements R
 
     @Override
     public Optional<Account> get(long number) {
-        Optional<Account> found = stored.get(number);
+        Optional<Account> found = stored.get(state.numbering().find(number));
         return found.isPresent() && found.get().hasDelay() ? found.map(state.runningTime()::inBlockTime) : found;
     }
 
     @Override
     public Account peek(long number) {
-        return state.runningTime().inBlockTime(stored.peek(number));
+        return state.runningTime().inBlockTime(stored.peek(state.numbering().find(number)));
     }
 
     @Override
     public void set(long number, Account account) {
-        stored.set(number, toStore(account));
+        stored.set(state.numbering().find(number), toStore(account));
     }
 
     @Override
     public long add(Account account) {
-        return stored.add(toStore(account));
+        return state.numbering().numberAt(stored.add(toStore(account)));
     }
 
     private Account toStore(Account account) {

@@ -52,7 +52,7 @@ public final class CertifiedTrees {
         Owner owner = touches.getFirst().owner();
         var _ = withPages(
                 () -> state.arrayOf(owner.kind().table())
-                        .certified(owner.number())
+                        .certified(state.certifiedSummary().placeOf(owner.kind().table(), owner.number()))
                         .flatMap(StateRecord::tree),
                 (root, source) -> {
                     var tree = new OwnerTree(root, ref -> source.get(owner, ref));

@@ -118,19 +118,22 @@ final class Prover {
         Owner owner = query.owner();
         StateTable<?> table = owner.kind().table();
         return state.certifiedTrees()
-                .withPages(() -> begun(state.arrayOf(table).prove(owner.number())), (begun, source) -> {
-                    if (begun.proof.leaves().isEmpty()) {
-                        return begun;
-                    }
-                    StateRecord record =
-                            Decoder.whole(begun.proof.leaves().getFirst().record(), table.decoder());
-                    byte[] body = TreeProof.of(
-                            record.tree(), ref -> source.get(owner, ref), tree -> query.read(record, tree));
-                    return new Begun(
-                            begun.anchor,
-                            new StateProof(begun.proof.summary(), begun.proof.leaves(), body),
-                            Optional.empty());
-                });
+                .withPages(
+                        () -> begun(state.arrayOf(table)
+                                .prove(state.certifiedSummary().placeOf(table, owner.number()))),
+                        (begun, source) -> {
+                            if (begun.proof.leaves().isEmpty()) {
+                                return begun;
+                            }
+                            StateRecord record = Decoder.whole(
+                                    begun.proof.leaves().getFirst().record(), table.decoder());
+                            byte[] body = TreeProof.of(
+                                    record.tree(), ref -> source.get(owner, ref), tree -> query.read(record, tree));
+                            return new Begun(
+                                    begun.anchor,
+                                    new StateProof(begun.proof.summary(), begun.proof.leaves(), body),
+                                    Optional.empty());
+                        });
     }
 
     private Begun begun(List<StateProof.Leaf> leaves) {
@@ -155,10 +158,11 @@ final class Prover {
     }
 
     private List<StateProof.Leaf> proveNumber(long account, long number) {
-        Stream<StateProof.Leaf> page = accounts.certified(account).stream()
+        Stream<StateProof.Leaf> page = accounts.certified(state.certifiedPlaceOf(account)).stream()
                 .flatMap(found -> found.used().pageOf(number).stream().boxed())
                 .flatMap(named -> state.arrayOf(StateTable.NUMBER_PAGES).prove(named).stream());
-        return Stream.concat(accounts.prove(account).stream(), page).toList();
+        return Stream.concat(accounts.prove(state.certifiedPlaceOf(account)).stream(), page)
+                .toList();
     }
 
     private List<StateProof.Leaf> proveRun(long payer, String name) {
@@ -171,14 +175,15 @@ final class Prover {
     }
 
     private Begun beginAccess(long account) {
-        byte[] access =
-                accounts.certified(account).map(AccountCard::saltedAccessOf).orElse(new byte[0]);
+        byte[] access = accounts.certified(state.certifiedPlaceOf(account))
+                .map(AccountCard::saltedAccessOf)
+                .orElse(new byte[0]);
         return new Begun(
                 state.anchor(), new StateProof(state.certifiedSummary(), proveCard(account), access), Optional.empty());
     }
 
     private List<StateProof.Leaf> proveCard(long account) {
-        return accounts.prove(account).stream()
+        return accounts.prove(state.certifiedPlaceOf(account)).stream()
                 .map(whole ->
                         new StateProof.Leaf(AccountCard.leafOf(whole.record(), 0, whole.record().length), whole.path()))
                 .toList();

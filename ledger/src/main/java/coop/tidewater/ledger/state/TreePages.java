@@ -8,6 +8,7 @@ import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PageRef;
 import coop.tidewater.protocol.tree.TreePage;
@@ -101,7 +102,9 @@ public final class TreePages implements Records.Pages {
 
     @SuppressWarnings("EnumOrdinal") // New kinds go at the end.
     public static long keyOf(Owner owner, int page) {
-        return ((long) owner.kind().ordinal() << OWNER_BITS | owner.number()) << PageRef.PAGE_BITS | page;
+        // So an account may be named by its place as well.
+        long place = owner.kind() == Owner.Kind.ACCOUNT ? Numbering.placeOf(owner.number()) : owner.number();
+        return ((long) owner.kind().ordinal() << OWNER_BITS | place) << PageRef.PAGE_BITS | page;
     }
 
     /** Of another page in the same tree. */

@@ -10,6 +10,7 @@ import coop.tidewater.migrate.v3.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Ruling;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.wire.Decoder;
@@ -98,7 +99,7 @@ final class FrozenBlockRules implements BlockRules {
     }
 
     @Override
-    public Ruling restart() {
+    public Ruling restart(Hash nonce) {
         Ruling ruling = Decoder.whole(rules().restart().bytes(), Ruling::decode);
         records.flushAll();
         return ruling;

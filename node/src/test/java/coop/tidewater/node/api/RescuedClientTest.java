@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.NodeClient;
+import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.node.api.read.OpenBlock;
+import coop.tidewater.protocol.action.NewKey;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -14,6 +18,7 @@ import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.time.Duration;
@@ -65,6 +70,26 @@ class RescuedClientTest {
         assertThat(client.lastRestart()).contains(restart);
         assertThat(client.isGivenUp(givenUp)).isTrue();
         assertThat(client.isGivenUp(common)).isFalse();
+    }
+
+    @Test
+    void aFeedTellsANewAccountFromTheLostOneInItsPlace() {
+        restart(rescued, 1);
+        var appointment = new Operation.AppointSteward(NewKey.forEnrolment(ScriptedNode.operatorKey(9)));
+        long opened = rescued.order(List.of(rescued.sign(MEMBERS, appointment)))
+                .outcome(0)
+                .created()
+                .orElseThrow();
+        long position = rescued.order(List.of(rescued.sign(2, new Operation.Transfer(opened, 1))))
+                .block()
+                .header()
+                .position();
+        OpenBlock block = OpenBlock.at(position, rescued.ledger, ArchiveSource.NONE);
+
+        assertThat(block.positionsAfter(0, new long[] {OpenBlock.accountAsSubject(opened)}))
+                .containsExactly(position);
+        assertThat(block.positionsAfter(0, new long[] {OpenBlock.accountAsSubject(Numbering.placeOf(opened))}))
+                .isEmpty();
     }
 
     @Test

@@ -133,11 +133,16 @@ public sealed interface SpaceOperations permits Operation {
         /** It is added to the member's number, so that nodes of version 2 still decode the action. */
         private static final long KEEPS_BAN = 1L << 40;
 
+        /** In its place, for the higher numbers that follow a rescue. */
+        private static final long KEEPS_BAN_OF_LONG = 1L << 62;
+
         static final Kind KIND = new Kind(34, Expel::decode, Funding.PERSONAL, Retry.SETS, Creates.NOTHING);
 
         public Expel {
             require(!(bans && keepsBan), "an expulsion either bans or only removes");
-            require(bans || keepsBan || member < KEEPS_BAN, "no account has so high a number");
+            require(
+                    bans || (keepsBan ? member < KEEPS_BAN_OF_LONG : addedTo(member) == 0),
+                    "no account has that number");
         }
 
         public Expel(long space, long member, boolean bans) {
@@ -148,8 +153,15 @@ public sealed interface SpaceOperations permits Operation {
             long space = in.varint();
             long member = in.varint();
             boolean bans = in.flag();
-            boolean keepsBan = !bans && member >= KEEPS_BAN;
-            return new Expel(space, keepsBan ? member - KEEPS_BAN : member, bans, keepsBan);
+            long added = bans ? 0 : addedTo(member);
+            return new Expel(space, member - added, bans, added > 0);
+        }
+
+        private static long addedTo(long written) {
+            if (written >= KEEPS_BAN_OF_LONG + KEEPS_BAN) {
+                return KEEPS_BAN_OF_LONG;
+            }
+            return written / KEEPS_BAN == 1 ? KEEPS_BAN : 0;
         }
 
         @Override
@@ -159,7 +171,8 @@ public sealed interface SpaceOperations permits Operation {
 
         @Override
         public void encodeFields(Encoder out) {
-            out.varint(space).varint(keepsBan ? member + KEEPS_BAN : member).flag(bans);
+            long added = member < KEEPS_BAN ? KEEPS_BAN : KEEPS_BAN_OF_LONG;
+            out.varint(space).varint(keepsBan ? member + added : member).flag(bans);
         }
     }
 

@@ -4,6 +4,7 @@ import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.Map;
@@ -57,7 +58,7 @@ public record Book(Source source, long payer, Access access, long timeMillis, lo
     @SafeVarargs
     private Optional<Claim> written(Debt.Claimed debt, Sort<ClaimKey, Claim>... sorts) {
         ClaimKey key = debt.keyFor(payer);
-        if (key.party() == payer && debt.creditor() < Integer.MAX_VALUE) {
+        if (key.party() == payer && debt.creditor() < Numbering.LIMIT) {
             for (Sort<ClaimKey, Claim> sort : sorts) {
                 Optional<Claim> found = source.get(sort, payer, key.withParty(debt.creditor()));
                 if (found.isPresent()) {

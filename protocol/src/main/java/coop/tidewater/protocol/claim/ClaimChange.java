@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
@@ -44,8 +45,7 @@ public record ClaimChange(Deed deed, long party, String name, long slot, long am
                 dueDay >= 0 && dueDay <= (deed == Deed.BILL ? Claim.LAST_DAY : 0),
                 "an invoice is due from 1970 to 9999");
         require(
-                party >= (deed == Deed.BILL || deed == Deed.FORGIVE ? ClaimKey.ANYBODY : 0)
-                        && party < Integer.MAX_VALUE,
+                party >= (deed == Deed.BILL || deed == Deed.FORGIVE ? ClaimKey.ANYBODY : 0) && party < Numbering.LIMIT,
                 "that needs the other party's account");
         require(
                 deed == Deed.FORGIVE ? slot >= 0 : slot == (deed.isRefund() ? ClaimKey.REFUND : ClaimKey.INVOICE),

@@ -7,6 +7,7 @@ import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -63,7 +64,7 @@ public sealed interface Debt {
     record Invoice(long creditor, String name, long debtor, int secret) implements Claimed {
         public Invoice {
             Mandate.requireName(name);
-            require(debtor >= ClaimKey.ANYBODY && debtor < Integer.MAX_VALUE, "an invoice names no such debtor");
+            require(debtor >= ClaimKey.ANYBODY && debtor < Numbering.LIMIT, "an invoice names no such debtor");
             require(secret >= 0 && secret <= ClaimCode.MAX_SECRET, "an invoice's secret has 20 bits");
         }
 

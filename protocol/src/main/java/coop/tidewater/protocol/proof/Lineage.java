@@ -8,7 +8,6 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Histories;
-import coop.tidewater.protocol.roster.HistoryId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -200,14 +199,6 @@ public final class Lineage {
     /** As they stand for the actions that follow that block, as far as this lineage has come. */
     public Histories historiesAfter(BlockHeader block) {
         return committee(block.nextEpoch()).orElseGet(this::newest).histories();
-    }
-
-    /** The restart that ended that history, if one of this lineage's did. */
-    public Optional<BlockHeader> endOf(HistoryId history) {
-        return changes.stream()
-                .map(change -> change.lastBlock().header())
-                .filter(end -> historiesAfter(end).hasEnded(history))
-                .findFirst();
     }
 
     /** The restarts that have ended that epoch or later ones, the oldest first. */

@@ -140,13 +140,14 @@ final class ProofReader {
 
     private Optional<byte[]> next(StateTable<?> table, long number, Function<byte[], Hash> leafHash) {
         StateSummary.Extent array = proof.summary().extentOf(table);
-        if (number < 0 || number >= array.count()) {
+        long place = proof.summary().placeOf(table, number);
+        if (place < 0 || place >= array.count()) {
             return Optional.empty();
         }
         UnprovedException.check(leaves.hasNext(), "a record that exists is left out");
         StateProof.Leaf leaf = leaves.next();
         UnprovedException.check(
-                Merkle.verifies(leafHash.apply(leaf.record()), number, array.count(), leaf.path(), array.root()),
+                Merkle.verifies(leafHash.apply(leaf.record()), place, array.count(), leaf.path(), array.root()),
                 "a record's path does not lead to the root");
         return Optional.of(leaf.record());
     }

@@ -8,7 +8,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.HexFormat;
 
 /**
- * Which of a network's histories something was meant for. A rescue may give up blocks, and then gives the numbers of their accounts,
+ * Which of a network's histories something was meant for. A rescue may give up blocks, and then gives the numbers of their
  * spaces, posts and polls out again. So each rescue begins another history, and an action holds only in the one that it names.
  *
  * @param mark the first eight bytes of the restart's hash

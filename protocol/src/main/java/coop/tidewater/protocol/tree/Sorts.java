@@ -166,10 +166,6 @@ public final class Sorts {
     /** A co-op's. */
     public static final Sort<Long, Boolean> ACCOUNTS = new Sort<>(24, Owner.Kind.COOP, Format.NUMBER, Format.NOTHING);
 
-    /** In the tree of co-op 0, by a restart's height: how many accounts it left. A higher number may have been somebody else's before. */
-    public static final Sort<Long, Long> ACCOUNTS_AT_RESTART =
-            new Sort<>(98, Owner.Kind.COOP, Format.NUMBER, Format.NUMBER);
-
     private static final List<Sort<?, ?>> ALL = List.of(
             MORE_ROLES,
             TENANTS,
@@ -207,7 +203,6 @@ public final class Sorts {
             CONSTITUTION,
             LAST_VERSION,
             RECORDS,
-            ACCOUNTS_AT_RESTART,
             ACCOUNTS);
 
     private Sorts() {}

@@ -48,6 +48,6 @@ class StateSummaryTest {
 
     private static StateSummary with(Extent... later) {
         return new StateSummary(
-                Stream.concat(TODAYS.extents().stream(), Stream.of(later)).toList(), 2, 0);
+                Stream.concat(TODAYS.extents().stream(), Stream.of(later)).toList(), 2, 0, Numbering.UNRESCUED);
     }
 }

@@ -5,6 +5,7 @@ import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.state.Numbering;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -12,9 +13,9 @@ import java.util.OptionalLong;
  * Gives operations 35 and 60 their meaning in the book. They name no month and no part, and their signers date a repeat anew, so they are
  * paid once for their terms. They get only verdicts that the programs which sign them know.
  */
-record OlderForms(Settlements settlements) {
+record OlderForms(Settlements settlements, Numbering numbering) {
     Settlement of(long payer, Operation.PayRequest asked) {
-        ClaimCode code = ClaimCode.in(asked.madeSecond()).orElse(null);
+        ClaimCode code = codeIn(asked).orElse(null);
         if (code == null) {
             Searched searched = asked.isSearched() ? Searched.REQUESTS_OF_VERSION_1 : Searched.NOTHING;
             return settlements.ofTerms(
@@ -23,18 +24,22 @@ record OlderForms(Settlements settlements) {
         if (code.equals(new ClaimCode(payer, 0))) {
             return settlements.ofName(payer, asked.transfer());
         }
-        if (asked.reference().isEmpty() || code.debtor() >= Integer.MAX_VALUE) {
+        if (asked.reference().isEmpty()) {
             return Settlement.refused(Verdict.NO_SUCH_CLAIM);
         }
         var invoice = new Debt.Invoice(asked.recipient(), asked.reference(), code.debtor(), code.secret());
         return settlements.ofClaim(payer, invoice, OptionalLong.empty(), asked.amount());
     }
 
+    private Optional<ClaimCode> codeIn(Operation.PayRequest request) {
+        return ClaimCode.in(request.madeSecond()).map(code -> code.numbered(numbering));
+    }
+
     Settlement of(Operation.PayFrom asked) {
         long treasury = asked.treasury();
         Operation.PayRequest signed = asked.invoice();
         // Officers agree on no code, so only the treasury's own debts can be told from what they agree on.
-        Optional<ClaimCode> code = ClaimCode.in(signed.madeSecond());
+        Optional<ClaimCode> code = codeIn(signed);
         if (code.filter(given -> given.debtor() != treasury).isPresent()) {
             return Settlement.refused(Verdict.NO_SUCH_CLAIM);
         }

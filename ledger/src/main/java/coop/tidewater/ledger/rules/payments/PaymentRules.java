@@ -33,7 +33,7 @@ public final class PaymentRules {
         this.records = records;
         this.accounts = records.accounts();
         this.settlements = settlements;
-        this.olderForms = new OlderForms(settlements);
+        this.olderForms = new OlderForms(settlements, records.numbering());
         this.debts = settlements.debts();
         this.accessRules = debts.accessRules();
         this.timeMillis = debts.timeMillis();

@@ -119,7 +119,7 @@ record BylawsRules(
     }
 
     private Verdict check(ActingAccount officer, long treasury, Optional<Bylaws> wanted) {
-        if (treasury >= records.accounts().count()) {
+        if (records.accounts().get(treasury).isEmpty()) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
         Access access = electorate.accessOf(treasury);

@@ -16,6 +16,7 @@ import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.statement.SpaceLink;
 import coop.tidewater.protocol.statement.StatementLine;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A certified block's positions. Nothing is hashed or sorted until it is needed. Any thread may use it. */
 public final class OpenBlock {
-    /** No account or space will ever have so high a number, and a subject must leave room for an index beside it. */
+    /** No space will ever have so high a number, and a subject must leave room for an index beside it. */
     private static final long MAX_SUBJECT = 1 << 29;
 
     /** The erasures of posts whose records this node neither holds nor can confirm. Every space's feed has them, so that none misses its own. */
@@ -39,8 +40,11 @@ public final class OpenBlock {
     private final Ledger ledger;
     private final List<BlockBody.Leaf> leaves;
     private @Nullable MerkleTree tree;
-    /** A subject in the high half and the index of a leaf about it in the low, sorted. All of the block's followers share it. */
+    /** A subject, with an account's place for its number, in the high half and the index of a leaf about it in the low, sorted. All of the block's followers share it. */
     private long @Nullable [] bySubject;
+
+    /** Of the accounts in there. */
+    private Numbering numbering = Numbering.UNRESCUED;
 
     /** The positions of the erasures that name no space, as none did before version 4, by subject. Each costs a read of the disk, so only a space's follower has them looked up. */
     private @Nullable Map<Long, List<Long>> erasures;
@@ -62,7 +66,7 @@ public final class OpenBlock {
 
     /** What a feed can follow. */
     public static long accountAsSubject(long account) {
-        return 2 * Math.min(account, MAX_SUBJECT);
+        return 2 * Math.min(account, Numbering.LIMIT);
     }
 
     public static long spaceAsSubject(long space) {
@@ -95,9 +99,10 @@ public final class OpenBlock {
         if (bySubject == null) {
             bySubject = sortedBySubject();
         }
-        int found = Arrays.binarySearch(bySubject, subject << Integer.SIZE);
+        long sought = subject % 2 == 1 ? subject : 2 * Math.min(numbering.find(subject / 2), Numbering.PLACES);
+        int found = Arrays.binarySearch(bySubject, sought << Integer.SIZE);
         return Arrays.stream(bySubject, found < 0 ? -found - 1 : found, bySubject.length)
-                .takeWhile(key -> key >>> Integer.SIZE == subject)
+                .takeWhile(key -> key >>> Integer.SIZE == sought)
                 .map(key -> header().firstPosition() + (int) key);
     }
 
@@ -151,8 +156,10 @@ public final class OpenBlock {
         LongStream.Builder keys = LongStream.builder();
         for (int i = 0; i < leaves.size(); i++) {
             int index = i;
-            StatementLine.forEachParty(
-                    leaves.get(i), party -> keys.add(accountAsSubject(party) << Integer.SIZE | index));
+            StatementLine.forEachParty(leaves.get(i), party -> {
+                numbering = numbering.including(party);
+                keys.add(accountAsSubject(Numbering.placeOf(party)) << Integer.SIZE | index);
+            });
             SpaceLink.spaceOf(leaves.get(i))
                     .ifPresent(space -> keys.add(spaceAsSubject(space) << Integer.SIZE | index));
         }
