@@ -48,7 +48,7 @@ The wrong guess was that only the table did. A search for shifts and for `Intege
 - **Chance.** Two rescues from one backup draw the same series once in 9.9 million times. Some chance is inherent: two rescues that know nothing of each other have only clocks and dice to differ by. Each further digit would make it ten times smaller.
 - **A rescue from a state of version 3** runs that version's frozen rules, with their 1,000 numbers. The nodes of that version must reach the same root.
 - Spaces, posts and polls are still numbered densely. None receives credits, and no action that was signed before the rescue can name a new one.
-- **Cost.** Accounts that are opened after a rescue have about 15 digits, and take some 5 bytes more in each action. A closed space of only such members holds about 32,000 devices, not 33,800, by calculation. No network can have over 100 million accounts, ten times the design.
+- **Cost.** Accounts that are opened after a rescue have about 15 digits, and take some 5 bytes more in each action. A closed space of only such members holds about 32,000 devices, not 33,800, by calculation. After nine rescues or more in a row, numbers may pass 2^53, which a program that keeps them in doubles cannot hold. No network can have over 100 million accounts, ten times the design.
 
 **Tests.** `RenumberedTest.norDoesAnOldSheetPayAStrangerThen` was the expected failure, and two mutants hold it. `LongNumbersTest` tries the ledger's rows above, and `HostileActionsTest` runs among such accounts, with replays, losses of power and snapshots.
 `web/browser/rescue.test.ts` holds two rescues from one backup on four real nodes.

@@ -106,7 +106,15 @@ function leafOfAccount(record) {
   return record[afterCoop] >= 0x80 ? join(record.subarray(0, rest), fromHex(sha256(record.subarray(rest)))) : record;
 }
 
-function openLeaf(array, number, { summary, leaves }, header) {
+/** In the array of accounts. A number of another series than its place has is beyond every count. */
+function placeOf(account, { later }) {
+  const place = account % 1e8;
+  const first = later?.findLast(({ count, root }) => root === sha256(text('commons/series/1')) && count % 1e8 <= place)?.count ?? 0;
+  return account - place === first - (first % 1e8) ? place : Infinity;
+}
+
+function openLeaf(array, asked, { summary, leaves }, header) {
+  const number = array === 'accounts' ? placeOf(asked, summary) : asked;
   demand(sha256(text('commons/state/1'), summary.encoded) === header.stateRoot, 'the summary is of another state');
   const { count, root } = summary[array];
   demand(leaves.length === (number < count ? 1 : 0), 'a leaf is missing or left over');

@@ -114,7 +114,7 @@ class FolderAfterARescueTest {
             network.succeeds("pay dana 200 --as alice");
             network.succeeds("pay early 5 --as alice");
 
-            assertThat(network.succeeds("balance " + number)).contains("has 0 credits");
+            assertThat(network.fails("balance " + number)).contains("there is no account " + number);
             assertThat(network.succeeds("balance dana")).contains("has 200 credits");
             assertThat(network.succeeds("balance later")).contains("has 5 credits");
         }
