@@ -38,8 +38,9 @@ The voter is told to keep the key, and so are the removed device, whoever delete
 ## Tests
 
 `KeysThatHaveLeftTest` has the three cases and the limit, at private nodes. Before the change, each case ended with a locked
-post. `closed.test.ts` has the three ways of the page.
+post. `closed.test.ts` has the three ways of the page. The three cases also passed on four real private nodes of `commons up`, on a shared machine.
+An older test of a recovery kept its "lost" phone in the folder, where `key link` now finds it. It moves that file away for the one command.
 
 ## Left
 
-Leaving a closed space is not checked either, but a member who is invited back still opens and grants what they could before.
+Leaving a closed space is not checked for posts that only the leaver opens. One who is invited back still opens them.

@@ -19,3 +19,5 @@ closing time, and now follows the rule. The price is that one question to two ro
 Elections and amendments have fixed words, and are not concerned. A poll that version 3 opened has no entry, so only the clients' look guards it.
 
 `MembersVotesTest.twoDevicesThatEachDrawARollOpenOnePoll` got *done* without the rule.
+On four real nodes, two commands raced three times, and each race opened one poll. Once the second got *already open*. Twice both had taken the
+same action number, which hides the bug, and the loser's spare roll then stays until `commons poll clear`.

@@ -106,8 +106,7 @@ export function SpaceView({ session, number, first }: Props & { first: bigint | 
         {isIn && thread.posts.value.some(({ legibility }) => legibility === "awaiting key") && (
           <p class="notice" role="status">
             This device lacks the keys of some posts. They open here once another member, or your other device, next
-            opens this space. If only an earlier key of yours opens them, choose its file under <a href="#keys">Keys</a>
-            .
+            opens this space. If only an earlier key of yours opens them, <a href="#keys">choose its file</a>.
           </p>
         )}
         <ul class="posts" aria-label="Posts">

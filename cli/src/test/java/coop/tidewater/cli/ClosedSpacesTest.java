@@ -126,7 +126,7 @@ class ClosedSpacesTest {
     }
 
     @Test
-    void aChangedPhoneKeepsThePostsAndARecoveredAccountGetsThemFromAMember() throws InterruptedException {
+    void aChangedPhoneKeepsThePostsAndARecoveredAccountGetsThemFromAMember() throws InterruptedException, IOException {
         network.succeeds("space create Board --closed --as alice");
         network.succeeds("space post 1 first --as alice");
         network.succeeds("key new phone");
@@ -144,7 +144,11 @@ class ClosedSpacesTest {
         while (network.succeeds("account alice").contains("locked")) {
             Thread.sleep(100);
         }
+        // The phone is lost, so the new key cannot take over from it.
+        Path file = network.wallet().path().resolve("keys/phone.key");
+        Path elsewhere = Files.move(file, network.folder.resolve("phone.key"));
         network.succeeds("key link found alice");
+        Files.move(elsewhere, file);
         network.succeeds("space post 1 third --as bob");
 
         assertThat(read("phone")).contains("second").doesNotContain("third");
