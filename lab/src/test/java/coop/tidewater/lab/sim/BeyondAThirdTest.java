@@ -495,7 +495,7 @@ class BeyondAThirdTest {
         }
     }
 
-    private static List<Long> readablePosts(ShardedNetwork network) {
+    static List<Long> readablePosts(ShardedNetwork network) {
         ArchiveSource seats = network.audit(network.peers.keySet()).source();
         return LongStream.range(0, 2 * Post.PER_PAGE)
                 .filter(post -> {

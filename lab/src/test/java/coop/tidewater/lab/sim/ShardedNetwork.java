@@ -183,6 +183,7 @@ final class ShardedNetwork {
         }
 
         private CompletableFuture<byte[]> answer(ShardQuestion question) {
+            questions++;
             return (question instanceof ShardQuestion.Rebuilt wanted
                             ? reconciler.rebuild(wanted)
                             : CompletableFuture.completedFuture(reconciler.answerFromShelf(question)))
@@ -228,6 +229,7 @@ final class ShardedNetwork {
     final SplittableRandom random;
     ArchiveSource archives = ArchiveSource.NONE;
     long nowMillis = 1;
+    long questions;
     boolean dropsHolds;
     /** As after most clocks have been ahead. */
     boolean isTimeStill;

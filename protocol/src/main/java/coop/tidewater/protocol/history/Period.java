@@ -214,6 +214,10 @@ public record Period(Span span, Optional<Seal> seal, Optional<Edition> open, lon
         return new Period(span, seal, Optional.of(edition), NOT_DUE, failures);
     }
 
+    public Period withoutEdition() {
+        return new Period(span, seal, Optional.empty(), dueMillis, failures);
+    }
+
     public Period with(Seal changed) {
         return new Period(span, Optional.of(changed), open, dueMillis, failures);
     }

@@ -12,7 +12,7 @@ import java.util.List;
  *
  * @param inherited what archives had released before the first cut. Its periods come first, and are <em>imported</em> from them
  * @param settled so many periods are sealed or released, without a break
- * @param open those that have an open edition
+ * @param open those that have an open edition, on which all seats work now. A doubted period's is not among them
  */
 public record Sealing(Cut cut, Reach inherited, Queue imports, Queue fresh, long settled, List<Long> open)
         implements StateRecord {

@@ -15,7 +15,7 @@ public final class OfflinePruning {
 
     /** Says whether it has had to keep history that is released, for lack of shards. The ledger is then to be closed. */
     public static boolean prune(int self, LedgerView ledger, ShardShelf shelf) {
-        var survey = new ShelfSurvey(self, shelf);
+        var survey = new ShelfSurvey(self, shelf, new DoubtedTurns(self));
         while (!survey.hasSeenAll()) {
             survey.goOn(
                     ledger.periods(),

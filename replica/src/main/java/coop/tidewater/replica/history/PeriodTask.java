@@ -60,6 +60,8 @@ final class PeriodTask {
     private Optional<Holding> done = Optional.empty();
 
     private boolean hasLackedShards;
+    private boolean hasFoundNothing;
+    private boolean isHeard;
     private Optional<Hold.Claim> claim = Optional.empty();
     private int failures;
 
@@ -78,6 +80,7 @@ final class PeriodTask {
         this.state = tools.stripes.state();
         this.clock = tools.clock;
         this.madeMillis = clock.nowMillis();
+        this.retryMillis = madeMillis;
     }
 
     /** It only keeps the period's turn. */
@@ -106,6 +109,20 @@ final class PeriodTask {
 
     boolean isDue() {
         return done.isEmpty() && clock.nowMillis() >= retryMillis;
+    }
+
+    long dueMillis() {
+        return retryMillis;
+    }
+
+    /** It has tried the open edition, and nothing suggests that the next try will do better. */
+    boolean hasFoundNothing() {
+        return hasFoundNothing;
+    }
+
+    /** It has said all that it will about the open edition, unless something changes. */
+    boolean hasHadItsSay() {
+        return isHeard && (done.isPresent() || failures >= FAILURES_UNTIL_TOLD);
     }
 
     /** If it is the others' shards that are lacking, an earlier edition may be all that is left. */
@@ -165,7 +182,7 @@ final class PeriodTask {
 
     /** Repeats its claim until the ledger has that. Says whether the period is sealed, and nothing is left to do or say. */
     boolean sayUntilSettled(Period period) {
-        boolean isHeard = claim.isEmpty() || isHeard(period, claim.get());
+        isHeard = claim.isEmpty() || isHeard(period, claim.get());
         if (!isHeard && clock.nowMillis() >= sayMillis) {
             sayMillis = clock.nowMillis() + STALL_MILLIS;
             tools.effects.say(new Hold(self, number, height, claim.get()));
@@ -183,7 +200,7 @@ final class PeriodTask {
                 .orElse(true);
     }
 
-    /** @param giveUp is run if the period turns out to be lost */
+    /** @param giveUp is run if the period is to be put off */
     void begin(Period period, Runnable giveUp) {
         isBusy = true;
         var causes = new ArrayList<Throwable>();
@@ -192,6 +209,8 @@ final class PeriodTask {
                 .whenComplete((made, failure) -> {
                     isBusy = false;
                     sayMillis = 0;
+                    isHeard = false;
+                    hasFoundNothing = false;
                     if (failure == null) {
                         done = Optional.of(made);
                         claim = made.claim();
@@ -240,7 +259,7 @@ final class PeriodTask {
         boolean isDoubted = period.isDoubtedIn(state.lineage().newest().roster());
         var sources = new ArrayList<Source>();
         leadingClaim(edition)
-                .filter(_ -> failures > 0)
+                .filter(_ -> failures > 0 || edition.claimOf(self).isPresent())
                 .ifPresent(
                         lead -> sources.add(() -> lead.holds() ? hold(lead.digest()) : again(lead.digest(), edition)));
         forgottenEdition(period).ifPresent(forgotten -> sources.add(() -> again(forgotten.digest(), edition)));
@@ -303,6 +322,10 @@ final class PeriodTask {
             tools.survey.cannotStore(number);
         }
         hasLackedShards = !lacking.isEmpty();
+        hasFoundNothing = lost.isEmpty()
+                && period.open()
+                        .filter(edition -> leadingClaim(edition).isEmpty())
+                        .isPresent();
         failuresInTouch += state.certified().height() > failedHeight ? 1 : 0;
         failedHeight = state.certified().height();
         if (failures >= FAILURES_UNTIL_TOLD && period.seal().isPresent() && hasLackedShards) {
@@ -312,6 +335,10 @@ final class PeriodTask {
             }
             if (haveAllAnswered) {
                 tools.survey.lost(number);
+            }
+            // A seat that never answers must not keep all tasks at hopeless periods.
+            if (haveAllAnswered || period.isDoubtedIn(state.lineage().newest().roster())) {
+                tools.survey.putOff(number);
                 if (period.open().isEmpty()) {
                     giveUp.run();
                 }

@@ -19,7 +19,9 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.SignatureChecks;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -36,6 +38,7 @@ import java.util.stream.LongStream;
 public final class Reconciler {
     public static final int TICK_MILLIS = 2 * SWEEP_MILLIS;
 
+    /** And as many tries to code a doubted period anew. */
     private static final int MAX_REPAIRS_AT_ONCE = 8;
 
     /** Periods whose hold is on its way, or whose repair has failed, count too. So a full disk is not tried for a million of them. */
@@ -56,6 +59,7 @@ public final class Reconciler {
     private final PeriodTask.Tools tools;
     private final PeerAudit audit;
     private final ShelfSurvey survey;
+    private final DoubtedTurns turns;
     private final EditionSweeper sweeper;
     private final RemainsEraser remains;
     private final Copier copier;
@@ -89,7 +93,8 @@ public final class Reconciler {
             effects.rest();
             return certifies.test(block);
         });
-        this.survey = new ShelfSurvey(self, shelf);
+        this.turns = new DoubtedTurns(self);
+        this.survey = new ShelfSurvey(self, shelf, turns);
         this.sweeper = new EditionSweeper(state, shelf, clock);
         this.remains = new RemainsEraser(stripes, survey, sweeper, clock);
         this.copier = new Copier(stripes, clock);
@@ -145,18 +150,34 @@ public final class Reconciler {
         Periods periods = state.periods();
         Set<Integer> failing = audit.failingSeats();
         survey.goOn(periods, state.certified(), state.lineage().newest().roster(), failing);
-        periods.sealing().open().forEach(this::taskFor);
-        survey.unsettled().takeWhile(_ -> tasks.size() < MAX_TASKS).forEach(this::taskFor);
+        List<Long> listed = periods.sealing().open();
+        listed.forEach(this::taskFor);
+        for (long number : turns.rotate(this::taskFor, clock.nowMillis())) {
+            if (!listed.contains(number) && !taskFor(number).isBusy() && survey.isDoubted(number)) {
+                tasks.remove(number);
+            }
+        }
+        turns.placed().forEach(this::taskFor);
+        survey.unsettled()
+                .takeWhile(_ -> tasks.size() < MAX_TASKS + turns.placed().size())
+                .forEach(this::taskFor);
         if (tools.maker().tick()) {
             tasks.values().forEach(PeriodTask::endPause);
         }
         scrubIfDue(periods);
         retryALostOneIfDue();
         remains.tick(number -> !tasks.containsKey(number) || !taskFor(number).isBusy());
-        var inTurn = new LinkedHashSet<>(new TreeSet<>(periods.sealing().open()));
+        var inTurn = new LinkedHashSet<>(new TreeSet<>(listed));
+        turns.placed().stream()
+                .sorted(Comparator.comparingLong(number -> taskFor(number).dueMillis()))
+                .forEach(inTurn::add);
+        tasks.reversed().keySet().stream().filter(survey::hasBackupOf).forEach(inTurn::add);
         inTurn.addAll(tasks.reversed().keySet());
         for (long number : inTurn) {
-            Period period = periods.get(number);
+            // A doubted period's edition waits for its turn, but the sealed one is mended meanwhile.
+            Period period = listed.contains(number) || turns.placed().contains(number)
+                    ? periods.get(number)
+                    : periods.get(number).withoutEdition();
             // It is far cheaper to code from the whole copy, which is on its way.
             boolean mayFetch = !isFillingIn
                     || period.span().beginsWithin(released)
@@ -187,7 +208,7 @@ public final class Reconciler {
     private void retryALostOneIfDue() {
         if (clock.nowMillis() >= lostRetryMillis && tasks.size() < 2 * MAX_TASKS) {
             lostRetryMillis = clock.nowMillis() + LOST_RETRY_MILLIS;
-            survey.lostAfter(retriedLost).ifPresent(number -> {
+            survey.putOffAfter(retriedLost).ifPresent(number -> {
                 retriedLost = number;
                 taskFor(number);
             });
@@ -235,7 +256,7 @@ public final class Reconciler {
         }
         task.forgetIfOutdated();
         task.followTheLead(period);
-        if (task.isDue() && mayBegin(period)) {
+        if (task.isDue() && mayBegin(number, period)) {
             if (task.keepsFailingByItself()) {
                 sweeper.dropErasedIfOutdated(number, period);
             }
@@ -249,12 +270,18 @@ public final class Reconciler {
         }
     }
 
-    private boolean mayBegin(Period period) {
-        return period.open().isPresent()
-                ? !putsOffCoding || period.seal().isPresent()
-                : tasks.values().stream().filter(PeriodTask::isBusy).count()
-                        < MAX_REPAIRS_AT_ONCE
-                                + (long) state.periods().sealing().open().size();
+    private boolean mayBegin(long number, Period period) {
+        List<Long> listed = state.periods().sealing().open();
+        if (listed.contains(number)) {
+            return !putsOffCoding || period.seal().isPresent();
+        }
+        boolean hasTurn = turns.placed().contains(number);
+        return tasks.entrySet().stream()
+                        .filter(task -> task.getValue().isBusy()
+                                && !listed.contains(task.getKey())
+                                && turns.placed().contains(task.getKey()) == hasTurn)
+                        .count()
+                < MAX_REPAIRS_AT_ONCE;
     }
 
     /** Any thread may ask, and may wait for the disk. A shard that is to be rebuilt goes to {@link #rebuild}. */

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the names in this seat's store against the sealed periods, a folder at a time, and again and again. It reads a head only where parts seem to be missing. */
@@ -32,12 +33,20 @@ final class ShelfSurvey {
 
     private final int self;
     private final ShardShelf shelf;
+    private final DoubtedTurns turns;
 
     // All are of periods. The unsettled need work, which may be only to say that they are held.
     private final BitSet unsettled = new BitSet();
     private final BitSet lacking = new BitSet();
     private final BitSet lost = new BitSet();
     private final BitSet doubted = new BitSet();
+
+    /** The lost, and the doubted that it has tried in vain. */
+    private final BitSet putOff = new BitSet();
+
+    /** It has another edition than the sealed one, which may be a backup. */
+    private final BitSet backedUp = new BitSet();
+
     private final BitSet unimported = new BitSet();
 
     /** The lacking, and new ones that it has not seen in the store yet. */
@@ -67,8 +76,9 @@ final class ShelfSurvey {
     private long count;
     private long steps;
 
-    ShelfSurvey(int self, ShardShelf shelf) {
+    ShelfSurvey(int self, ShardShelf shelf, DoubtedTurns turns) {
         this.self = self;
+        this.turns = turns;
         this.shelf = shelf;
     }
 
@@ -93,10 +103,9 @@ final class ShelfSurvey {
             unsettled.set((int) Math.min(known, count), (int) count);
             unheld.set((int) Math.min(known, count), (int) count);
         }
-        periods.sealing()
-                .open()
-                .forEach(number ->
-                        doubted.set(number.intValue(), periods.get(number).isDoubtedIn(roster)));
+        Stream.concat(periods.sealing().open().stream(), turns.placed().stream())
+                .filter(number -> number < count)
+                .forEach(number -> noticeDoubt(number.intValue(), periods.get(number), roster));
         int folders = hasSeenAll ? (steps++ % STEPS_PER_FOLDER_LATER == 0 ? 1 : 0) : FOLDERS_PER_STEP_AT_FIRST;
         for (; folders > 0; folders--) {
             look(periods, roster, failing);
@@ -132,7 +141,8 @@ final class ShelfSurvey {
             }
             boolean isHolder = seal.holders().contains(self);
             owed.set(number, isHolder || seal.height() <= beganHeight);
-            doubted.set(number, seal.isDoubtedIn(roster));
+            backedUp.set(number, editions.size() > (editions.contains(seal.digest()) ? 1 : 0));
+            noticeDoubt(number, period, roster);
             if (!editions.contains(seal.digest())
                     || (isHolder && lacksAPart(number, period, stored.parts().getOrDefault((long) number, Set.of())))) {
                 if (isHolder && hasSeenAll && !lacking.get(number)) {
@@ -159,6 +169,17 @@ final class ShelfSurvey {
         margins.put(next, ofFolder);
     }
 
+    private void noticeDoubt(int number, Period period, Roster roster) {
+        boolean isDoubted = period.isDoubtedIn(roster);
+        if (doubted.get(number) && !isDoubted) {
+            lost.clear(number);
+            putOff.clear(number);
+            unsettled.set(number);
+        }
+        doubted.set(number, isDoubted);
+        turns.notice(number, period.open().filter(_ -> isDoubted), backedUp.get(number), roster);
+    }
+
     /** The head is read only if there are fewer parts than sections, since a year has half a million heads. */
     private boolean lacksAPart(long number, Period period, Set<Hash> parts) {
         Period.Span span = period.span();
@@ -183,14 +204,30 @@ final class ShelfSurvey {
                         .isEmpty();
     }
 
-    /** The newest first, since the ledger keeps its whole copy of them meanwhile. Those that are lost are tried again apart. */
+    /**
+     * First those with a backup, which helps only once they are doubted. Then the newest, since the ledger keeps its whole copy of them
+     * meanwhile. Those that are put off are tried again apart.
+     */
     LongStream unsettled() {
+        var waiting = (BitSet) unsettled.clone();
+        waiting.andNot(putOff);
+        var first = (BitSet) waiting.clone();
+        first.and(backedUp);
+        first.andNot(doubted);
+        waiting.andNot(first);
+        return LongStream.concat(newestFirst(first), newestFirst(waiting));
+    }
+
+    private LongStream newestFirst(BitSet periods) {
         return IntStream.iterate(
-                        unsettled.previousSetBit((int) count - 1),
+                        periods.previousSetBit((int) count - 1),
                         number -> number >= 0,
-                        number -> unsettled.previousSetBit(number - 1))
-                .filter(number -> !lost.get(number))
+                        number -> periods.previousSetBit(number - 1))
                 .asLongStream();
+    }
+
+    boolean hasBackupOf(long period) {
+        return backedUp.get((int) period);
     }
 
     boolean hasSeenAll() {
@@ -209,9 +246,9 @@ final class ShelfSurvey {
         return nextIn(doubted, period);
     }
 
-    /** Likewise, which it has found lost. */
-    OptionalLong lostAfter(long period) {
-        return nextIn(lost, period);
+    /** Likewise, which it has put off. */
+    OptionalLong putOffAfter(long period) {
+        return nextIn(putOff, period);
     }
 
     private static OptionalLong nextIn(BitSet periods, long after) {
@@ -222,6 +259,10 @@ final class ShelfSurvey {
 
     boolean isLacking(long period) {
         return lacking.get((int) period);
+    }
+
+    boolean isDoubted(long period) {
+        return doubted.get((int) period);
     }
 
     boolean isLost(long period) {
@@ -247,9 +288,15 @@ final class ShelfSurvey {
         lost.set((int) period);
     }
 
+    void putOff(long period) {
+        putOff.set((int) period);
+    }
+
     void holds(long period) {
         lacking.clear((int) period);
+        putOff.clear((int) period);
         if (isLost(period)) {
+            putOff.clear();
             lost.clear(); // Whatever hid this one may have hidden the others.
         }
         refused.clear((int) period);

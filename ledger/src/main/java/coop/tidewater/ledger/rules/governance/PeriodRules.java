@@ -12,6 +12,7 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.StateTable;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
 /**
  * Cuts history into periods, opens their editions, and seals each by the seats' holds. That goes on in blocks without a position too.
  * What a member can read changes only in {@link #settle}, and so only with a position.
+ *
+ * <p>The ledger cannot tell whether a doubted period is lost for good. So each always has an open edition, which takes none of the few
+ * places in {@link Sealing#open}, and the seats choose which of them to work on.
  */
 public final class PeriodRules {
     private static final int MAX_CUTS_PER_BLOCK = 64;
@@ -80,6 +84,7 @@ public final class PeriodRules {
             close(hold.period(), new Period(period.span()).with(seal).dueAt(dueMillis));
         } else {
             periods.set(hold.period(), period.with(edition));
+            listIfWanted(hold.period());
         }
         return true;
     }
@@ -98,6 +103,7 @@ public final class PeriodRules {
                 return false;
             }
             periods.set(hold.period(), period.with(seal.withDoubter(hold.seat())));
+            reviewDoubted(hold.period());
             return true;
         }
         // A liar gains one edition that changes nothing, for each period and rescue.
@@ -179,9 +185,7 @@ public final class PeriodRules {
                         number,
                         period(number).with(seal.withHolders(seal.holders().without(seat))));
             }
-        }
-        for (long number : sealing().open()) {
-            if (period(number).open().orElseThrow().claimOf(seat).isPresent()) {
+            if (period(number).open().flatMap(edition -> edition.claimOf(seat)).isPresent()) {
                 open(number, period(number));
             }
         }
@@ -281,8 +285,9 @@ public final class PeriodRules {
                 || (edition.keepsPlacement() && hasTooFewPlaces(period.seal().orElseThrow()));
         boolean isOverdue = ageMillis > MAX_WAIT_MILLIS + 4 * blocks * WAIT_MILLIS_PER_BLOCK;
         // One that holds up the release keeps its turn.
-        boolean mayWait = period.seal().isPresent()
-                || span.beginsWithin(records.governance().archives().released());
+        boolean mayWait = !period.isDoubtedIn(roster())
+                && (period.seal().isPresent()
+                        || span.beginsWithin(records.governance().archives().released()));
         if (isOverdue && mayWait) {
             boolean isLetGo = period.seal().isEmpty()
                     && span.liesWithin(records.governance().archives().waived());
@@ -320,10 +325,18 @@ public final class PeriodRules {
         for (long place = first; place < end; place++) {
             long number = place % turn;
             Period period = periods.get(number).orElse(null);
-            if (period != null
-                    && period.open().isEmpty()
-                    && sealing().open().size()
-                            < (needsWholeCopies(period) ? MAX_OPEN_FOR_IMPORTS : MAX_OPEN_FOR_RECODING)
+            if (period == null) {
+                continue;
+            }
+            if (period.isDoubtedIn(roster())) {
+                reviewDoubted(number);
+            } else if (period.open().isPresent()) {
+                if (!sealing().open().contains(number)) {
+                    // A change of roster has ended the doubt.
+                    close(number, period.withoutEdition().dueAt(timeMillis));
+                }
+            } else if (sealing().open().size()
+                            < (period.seal().isEmpty() ? MAX_OPEN_FOR_IMPORTS : MAX_OPEN_FOR_RECODING)
                     && (period.isDueBy(timeMillis)
                             || (period.failures() == 0
                                     && period.seal()
@@ -334,12 +347,36 @@ public final class PeriodRules {
         }
     }
 
+    private void reviewDoubted(long number) {
+        if (!period(number).isDoubtedIn(roster())) {
+            return;
+        }
+        if (period(number).open().isEmpty()) {
+            open(number, period(number));
+        } else {
+            giveUpIfStuck(number);
+            listIfWanted(number);
+        }
+    }
+
+    /** A doubted period is listed only for {@link #settle} to erase its lost texts. */
+    private void listIfWanted(long number) {
+        Period period = period(number);
+        List<Long> listed = sealing().open();
+        boolean isDoubted = period.isDoubtedIn(roster());
+        if (isDoubted && lostIn(period.open().orElseThrow()).isEmpty()) {
+            setOpen(listed.stream().filter(other -> other != number));
+        } else if (!listed.contains(number) && listed.size() < (isDoubted ? MAX_OPEN_FOR_RECODING : Sealing.MAX_OPEN)) {
+            setOpen(Stream.concat(listed.stream(), Stream.of(number)));
+        }
+    }
+
     /** An edition that keeps the placement changes only the stripes with an erased text. Any other has every seat fetch all of the period. */
     private void open(long number, Period period) {
         boolean keepsPlacement =
                 period.failures() == 0 && period.seal().filter(this::isSound).isPresent();
         close(number, period.with(new Period.Edition(height, timeMillis, roster().epoch(), keepsPlacement)));
-        setOpen(Stream.concat(sealing().open().stream(), Stream.of(number)));
+        listIfWanted(number);
     }
 
     private void close(long number, Period after) {
