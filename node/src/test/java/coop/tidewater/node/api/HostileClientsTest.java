@@ -99,17 +99,16 @@ class HostileClientsTest {
 
         var payment = honest.submit(node.payment(2));
         honest.status().join();
-        int turnsWaited = 0;
+        // After these no turn is run. So a payment that has not had its own never comes, and one that has may take its time.
+        int turnsLeft = Runtime.getRuntime().availableProcessors() + forgers / 4 - 1;
         while (node.submitted.poll(5, TimeUnit.MILLISECONDS) == null) {
             assertThat(payment).as("refused").isNotDone();
-            Runnable turn = turns.poll();
+            Runnable turn = turnsLeft > 0 ? turns.poll() : null;
             if (turn != null) {
                 turn.run();
-                turnsWaited++;
+                turnsLeft--;
             }
         }
-
-        assertThat(turnsWaited).isLessThan(Runtime.getRuntime().availableProcessors() + forgers / 4);
     }
 
     @Test
