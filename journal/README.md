@@ -371,6 +371,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [signed blocks](v4-signed-blocks-given-up.md) A rescue gave up blocks that a surviving disk had signed
 - [backups](v4-backups-of-different-times.md) Sound backups of different times restored nothing
 - [Trying backups of shards](v4-trying-backups-of-shards.md) All four restored everything, but lost periods keep a restorable one waiting
+- [Lost periods](v4-lost-periods-wait-for-nobody.md) The seats, and not the ledger, choose which doubted periods to try
+- [Three tests that failed once](v4-three-tests-that-failed-once.md) One counted turns while it waited for a thread. Two are not traced
 - [disasters](v4-disasters-of-every-version.md) Two open disasters, and disasters of every version
 - [Numbers in series](v4-numbers-in-series.md) No rescue gives an account's number out again, and the table stays dense
 - [Running time](v4-running-time.md) Polls and delays end by it, and no name changes a rule

@@ -12,7 +12,7 @@ copied at a different time, 40 to 60 s apart, and one or two posts were erased a
 | All shards are wiped again, and all backups but seat 1's are restored | **Broke.** After two minutes three nodes lack about half of the sampled posts. Seat 1 lacks all of period 0, receipts too. No answer is wrong |
 | Seat 1's backup is added | The nodes give 27 of 28 sampled posts, but period 0 is still not coded anew a minute later |
 
-## What broke (open)
+## What broke
 
 By the second restore the nodes had pruned periods that were newer than the backups. Those were lost for good, as some will be after most real disasters.
 The logs show tries at a new edition for exactly eight periods, 37 and 43 to 49, all of that kind, and none for period 0.
@@ -21,7 +21,7 @@ The logs show tries at a new edition for exactly eight periods, 37 and 43 to 49,
 So each eight lost periods can keep a restorable one waiting for an hour. Periods whose backups are all of the sealed edition need no new one, and came back at once.
 An hour is also when a node takes erased texts out of a lost period, which destroys parity. The restored files may thus be spoilt before their turn comes, so keep the backups.
 
-**To try:** close an edition early once all seats have answered that they lack its shards. There is no test yet.
+This has since been [reproduced and mended](v4-lost-periods-wait-for-nobody.md).
 
 ## Not tried
 

@@ -8,7 +8,7 @@ their mechanisms, and so have the page's items 1 to 14. This entry lists what th
 | What | Test | The next thing to try |
 |---|---|---|
 | After two rescues from one backup, or over 1,000 lost accounts, a number in an old sheet paid a stranger | `RenumberedTest`, passes | Mended: [accounts are numbered in series](v4-numbers-in-series.md) |
-| A period that backups could restore stayed unreadable for the two minutes that were tried, probably behind eight that were lost for good ([backups](v4-trying-backups-of-shards.md)) | None | Let no hopeless period hold one of `PeriodRules.MAX_OPEN_FOR_IMPORTS` for its hour |
+| A period that backups could restore stayed unreadable behind eight that were lost for good | `LostPeriodsTest` | Mended: [the seats choose what to try](v4-lost-periods-wait-for-nobody.md) |
 | Mended: a landlord's arrears listed months after a delayed motion had stopped the rent | `OwedOrPaidTest`, `DuesTest` | [The landlord's tree has the pending stop](v4-a-stop-that-no-action-brings.md) |
 | A voter outside a private space cannot read their own poll, and so cannot replace a ballot by the command. An elector sees a few members' numbers | `PrivateDoorTest`, `PollCommandsTest` | Mended, by [compartments](v4-compartments.md) |
 | A recovery, a treasury's key and a key that is voted out are not checked for closed posts that only they open | `KeysThatHaveLeftTest` | Mended: [the new key takes over](v4-keys-that-have-left.md) |
