@@ -162,6 +162,35 @@ class LostPeriodsTest {
     }
 
     @Test
+    void aSeatThatHasGivenThemUpStaysReadyWhenAnotherPeriodComesBack() {
+        makeHistory(4, 40);
+        // The heads stay, since these seats do not tell one that is missing from silence.
+        network.peers.values().forEach(peer -> {
+            peer.shards.names().stream()
+                    .filter(name -> !name.contains("-head-"))
+                    .forEach(peer.shards::delete);
+            peer.start(peer.store);
+        });
+        network.run(60_000);
+        ShardedNetwork.Peer watched = network.peers.get(0);
+        long lost = watched.health.lost();
+        assertThat(lost).isGreaterThan(40);
+
+        // Without a start, which would have it look at all again.
+        List.of(0, 2, 3).forEach(seat -> {
+            ShardDisk backup = backups.get(seat);
+            backup.names().stream()
+                    .filter(name -> name.startsWith("0/0-"))
+                    .forEach(name -> network.peers
+                            .get(seat)
+                            .shards
+                            .put(name, backup.get(name).orElseThrow()));
+        });
+
+        requireBackInTime(() -> assertThat(watched.health.lost()).isGreaterThanOrEqualTo(lost - 1));
+    }
+
+    @Test
     void tryingThemAgainCostsNoMoreIfTheyAreMany() {
         assertThat(questionsInAMinuteWith(300)).isLessThan(questionsInAMinuteWith(30) * 3 / 2);
     }

@@ -99,7 +99,8 @@ class HostileClientsTest {
 
         var payment = honest.submit(node.payment(2));
         honest.status().join();
-        // After these no turn is run. So a payment that has not had its own never comes, and one that has may take its time.
+        // After these no turn is run. So a payment that has not had its own never comes, and one that has may take its
+        // time.
         int turnsLeft = Runtime.getRuntime().availableProcessors() + forgers / 4 - 1;
         while (node.submitted.poll(5, TimeUnit.MILLISECONDS) == null) {
             assertThat(payment).as("refused").isNotDone();

@@ -328,6 +328,12 @@ final class PeriodTask {
                         .isPresent();
         failuresInTouch += state.certified().height() > failedHeight ? 1 : 0;
         failedHeight = state.certified().height();
+        boolean isDoubted = period.isDoubtedIn(state.lineage().newest().roster());
+        if (isDoubted && hasFoundNothing && haveAllAnswered) {
+            // Other seats have tried for longer, and its turn may end now.
+            tools.survey.lost(number);
+            tools.survey.putOff(number);
+        }
         if (failures >= FAILURES_UNTIL_TOLD && period.seal().isPresent() && hasLackedShards) {
             if ((haveAllAnswered || failuresInTouch >= FAILURES_UNTIL_TOLD)
                     && !period.seal().get().doubters().contains(self)) {
@@ -337,7 +343,7 @@ final class PeriodTask {
                 tools.survey.lost(number);
             }
             // A seat that never answers must not keep all tasks at hopeless periods.
-            if (haveAllAnswered || period.isDoubtedIn(state.lineage().newest().roster())) {
+            if (haveAllAnswered || isDoubted) {
                 tools.survey.putOff(number);
                 if (period.open().isEmpty()) {
                     giveUp.run();

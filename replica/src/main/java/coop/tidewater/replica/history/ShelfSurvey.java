@@ -293,12 +293,14 @@ final class ShelfSurvey {
     }
 
     void holds(long period) {
-        lacking.clear((int) period);
-        putOff.clear((int) period);
+        // Whatever hid this one may have hidden the others. The doubted have their turns for that.
         if (isLost(period)) {
-            putOff.clear();
-            lost.clear(); // Whatever hid this one may have hidden the others.
+            lost.and(doubted);
+            putOff.and(doubted);
         }
+        lacking.clear((int) period);
+        lost.clear((int) period);
+        putOff.clear((int) period);
         refused.clear((int) period);
     }
 
