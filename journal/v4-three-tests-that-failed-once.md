@@ -5,7 +5,7 @@ Their output was not kept, so the causes were sought by reading.
 **`HostileClientsTest.aPaymentOvertakes…` raced with the node.** It runs the signature turns by hand, and counted them until the payment reached the host. But a checked payment
 first crosses to the desk's thread, and the test went on running and counting the forgers' turns meanwhile. With that thread held up for 1.5 s it counted 46 turns, where 33 are allowed.
 
-It now runs at most the same number of turns, and then only waits. It passes with the slow desk. It still fails, by its time limit, if `FairQueue` puts newcomers last.
+It now runs at most the same number of turns, and then only waits. It passes with the slow desk. It still fails if `FairQueue` puts newcomers last.
 
 **Two timeouts in `RecoveryTest` are not traced,** and which cases they were is not recorded. Nothing was changed. What we read:
 
