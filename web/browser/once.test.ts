@@ -86,7 +86,7 @@ test("a request that is paid by hand while its dialog is open is not paid again"
   await town.network.settle();
 
   await laptop.confirm();
-  await expect(laptop.dialog).toContainText("The very same has been paid meanwhile");
+  await expect(laptop.dialog).toContainText("the very same has been paid meanwhile");
   expect((await bob.state())?.balance).toBe(988n);
 });
 

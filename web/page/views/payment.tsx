@@ -234,7 +234,7 @@ function unlessPaidSince(own: Governed, payee: Payee, terms: Terms, since: bigin
     if (lines.position === own.record.lines.position) return;
     const { same } = await paymentLike(await own.session.read(own.account), payee, terms, since);
     if (same && same.position !== shown?.position)
-      throw new RangeError(`The very same has been paid meanwhile, on ${when(same.time)}.`);
+      throw new RangeError(`Your statement shows that the very same has been paid meanwhile, on ${when(same.time)}.`);
   };
 }
 
