@@ -62,9 +62,10 @@ their own. Netty's buffers are capped at a quarter of a large heap. That cap has
 `Disks` lists every folder that a node writes in, and groups them by device. A link that leads nowhere counts as a disk that is away.
 The unit names `/srv/commons`, and not `data/shards`: systemd would make that a mount point, which could not be replaced while the node
 runs. The unit was not run under systemd. `RocksOptions` makes all options, but for version 1's frozen store, which has its own tracking of logs.
+The crash needs a manifest that names a closed log, so a first test with a few small writes passed without the fix.
 
 ## jblst and Netty 4.2.22
 
 blst-java and jblst gave the same keys, signatures and verdicts for 40 keys and 4,800 sound and malformed encodings. A check took 1.05
 and 1.34 ms before, and 1.14 and 1.23 ms after. The new library has both code paths and asks the processor, so the check for ADX is gone.
-No processor without ADX was at hand.
+Two nodes of each release gave receipts together, which both commands verified. No processor without ADX was at hand.

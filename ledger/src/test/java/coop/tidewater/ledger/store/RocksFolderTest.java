@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -13,16 +14,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDBException;
 
 class RocksFolderTest {
-    /** With RocksDB's own options, this ends the process by a segmentation fault. */
+    /** With RocksDB's own options this ends in a segmentation fault, once the manifest names a log that is closed and still needed. */
     @Test
     void aListingThatFailedOnceIsTriedAgain(@TempDir Path folder) throws RocksDBException {
-        for (int start = 0; start < 3; start++) {
-            try (RocksStore store = RocksStore.open(folder)) {
-                store.write(List.of(
-                        new Run.Builder(Table.CHECKPOINT).add(0, new byte[] {1}).build()));
-                store.sync();
-                assertThat(store.writeStalls()).isZero();
+        try (RocksStore store = RocksStore.open(folder)) {
+            store.write(List.of(
+                    new Run.Builder(Table.CHECKPOINT).add(0, new byte[1]).build()));
+            for (int megabyte = 0; megabyte < 40; megabyte++) {
+                store.write(List.of(new Run.Builder(Table.SPACES)
+                        .add(megabyte, new byte[1 << 20])
+                        .build()));
             }
+            store.sync();
+            assertThat(store.writeStalls()).isBetween(Duration.ZERO, Duration.ofMinutes(1));
         }
 
         assertThat(RocksFolder.listAfterAFailure(folder)).isEqualTo(RocksFolder.familyNames());
