@@ -50,5 +50,6 @@ The wrong guess was that only the table did. A search for shifts and for `Intege
 - Spaces, posts and polls are still numbered densely. None receives credits, and no action that was signed before the rescue can name a new one.
 - **Cost.** Accounts that are opened after a rescue have about 15 digits, and take some 5 bytes more in each action. A closed space of only such members holds about 32,000 devices, not 33,800, by calculation. After nine rescues or more in a row, numbers may pass 2^53, which a program that keeps them in doubles cannot hold. No network can have over 100 million accounts, ten times the design.
 
-**Tests.** `RenumberedTest.norDoesAnOldSheetPayAStrangerThen` was the expected failure, and two mutants hold it. `LongNumbersTest` tries the ledger's rows above, and `HostileActionsTest` runs among such accounts, with replays, losses of power and snapshots.
+**Tests.** `RenumberedTest.norDoesAnOldSheetPayAStrangerThen` was the expected failure, and two mutants hold it. `AccountsInSeriesTest` tries the ledger's rows above, and `HostileActionsTest` runs among such accounts, with replays, losses of power and snapshots.
 `web/browser/rescue.test.ts` holds two rescues from one backup on four real nodes.
+`lab/outside`'s trial `rescue` kept every promise through two rescues under load, on four real nodes of a shared machine, and 36 fresh simulated disasters with 64 rescues passed. The disasters open no account, so they show only that nothing else broke.

@@ -34,7 +34,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** An account that is opened after a rescue is like any other, and no other number leads to its place. */
-class LongNumbersTest {
+class AccountsInSeriesTest {
     private final Town town = new Town();
     private final Ledger ledger = town.open();
     private final long erin = enrolAfterARescue();
