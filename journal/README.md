@@ -390,6 +390,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [The first check of the promises](v4-first-check-of-the-promises.md) The second reading of version 4, and its runs under faults
 - [Trying rescues and feeds](v4-trying-rescues-and-feeds.md) An amendment's poll was in no feed, a folder made dead links, and what held
 - [What still stands](v4-what-stands-before-speed-work.md) The wrong answers that are left, and the checks that are owed
+- [The generator](v4-generator.md) A load generator on lanes, what it costs, and what it still cannot offer; visits, slow hosts, and faults among played nodes
 
 ## Bugs
 

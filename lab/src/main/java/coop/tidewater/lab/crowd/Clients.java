@@ -21,20 +21,20 @@ public final class Clients {
     private final long[] probesSigned;
 
     public Clients(Stage stage, Timers timers, NodeApi nodes, ClientHistory history) {
-        this(stage, timers, nodes, history, new Gateways(stage.nodes()), Integer.MAX_VALUE);
+        this(stage, timers, nodes, history, new Gateways(stage.nodes()), Room.unbounded());
     }
 
     /**
      * The pay runs are scheduled at once.
      *
-     * @param mostOpen a request that falls due while so many are open is given up unsent
+     * @param room a request that does not fit when it falls due is given up unsent
      */
-    public Clients(Stage stage, Timers timers, NodeApi nodes, ClientHistory history, Gateways gateways, int mostOpen) {
+    public Clients(Stage stage, Timers timers, NodeApi nodes, ClientHistory history, Gateways gateways, Room room) {
         this.stage = stage;
         this.timers = timers;
         tally = Tally.empty(stage.workload());
         recorder = new Recorder(stage, timers, nodes, tally, history);
-        errands = new Errands(stage, timers, tally, gateways, mostOpen);
+        errands = new Errands(stage, timers, tally, gateways, room);
         crowd = new Crowd(stage, timers, recorder, errands, tally);
         probesSigned = new long[stage.nodes()];
         List<Workload.Batch> batches = stage.workload().batches();

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Starts each {@link Errand} as the run's kind of client would, and bounds how many are open, and their calls. */
+/** Starts each {@link Errand} as the run's kind of client would, as far as there is {@link Room}. */
 final class Errands {
     private final Stage stage;
     private final Timers timers;
@@ -17,15 +17,12 @@ final class Errands {
     private @Nullable FailoverPolicy[] policies = new FailoverPolicy[0];
 
     private final Gateways gateways;
-    private final int mostOpen;
+    private final Room room;
     private int open;
 
-    /** Until a call's answer has been heard it takes memory, even if its errand is over. */
-    private long openCalls;
-
-    Errands(Stage stage, Timers timers, Tally tally, Gateways gateways, int mostOpen) {
+    Errands(Stage stage, Timers timers, Tally tally, Gateways gateways, Room room) {
         this.gateways = gateways;
-        this.mostOpen = mostOpen;
+        this.room = room;
         this.stage = stage;
         this.timers = timers;
         this.tally = tally;
@@ -41,12 +38,13 @@ final class Errands {
     }
 
     void start(Pursuit pursuit, double giveUpSeconds, Errand.Task task) {
-        if (open >= mostOpen || openCalls >= 2L * mostOpen) {
+        if (!room.fitsARequest()) {
             // Not from within the call, as no other end comes.
             timers.at(timers.seconds(), () -> task.gaveUp(Tally.UNSENT));
             return;
         }
         open++;
+        room.addRequests(1);
         new Errand(this, timers, pursuit, task, giveUpSeconds).poll();
     }
 
@@ -64,9 +62,8 @@ final class Errands {
         return open;
     }
 
-    /** One that has a call under way gives way first, or the runner would starve those whom the nodes have refused. */
     boolean mayRetry(boolean isUnderWay) {
-        boolean hasRoom = openCalls < (isUnderWay ? mostOpen : 2L * mostOpen);
+        boolean hasRoom = room.fitsARetry(isUnderWay);
         if (!hasRoom) {
             tally.count(Tally.RETRIES_WITHHELD);
         }
@@ -74,11 +71,11 @@ final class Errands {
     }
 
     void called() {
-        openCalls++;
+        room.addCalls(1);
     }
 
     void callEnded() {
-        openCalls--;
+        room.addCalls(-1);
     }
 
     void retried() {
@@ -93,6 +90,7 @@ final class Errands {
 
     void ended() {
         open--;
+        room.addRequests(-1);
     }
 
     private FailoverPolicy policyOf(long account) {

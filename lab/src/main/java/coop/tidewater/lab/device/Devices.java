@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** All of a share's devices, spread over a few threads, with as many sockets between them as this process can spare. */
 public final class Devices implements AutoCloseable {
-    private static final int MAX_THREADS = 12;
+    private static final int MAX_THREADS = 16;
 
     private final EventLoopGroup threads;
     private final List<DevicePool> pools;

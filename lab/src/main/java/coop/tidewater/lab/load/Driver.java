@@ -4,6 +4,7 @@ import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.crowd.Gateways;
 import coop.tidewater.lab.crowd.Performance;
+import coop.tidewater.lab.crowd.Room;
 import coop.tidewater.lab.crowd.Stage;
 import coop.tidewater.lab.crowd.Tally;
 import coop.tidewater.lab.device.Devices;
@@ -28,9 +29,6 @@ public final class Driver implements AutoCloseable {
     public static final Duration TURN = Duration.ofMillis(1);
 
     private static final int MAX_SIGNERS = 8;
-
-    /** With its action, its timer and the calls that it may have open. A full heap had 1,800 for each. */
-    private static final int OPEN_REQUEST_BYTES = 2_000;
 
     private final Stage stage;
     private final Lanes lanes;
@@ -71,8 +69,7 @@ public final class Driver implements AutoCloseable {
     /** @param onServed told of each node as it serves again after a fault, on any thread */
     public Performance run(FaultPlan faults, RunClock clock, IntConsumer onServed, Consumer<String> progress)
             throws InterruptedException, ExecutionException {
-        // Open requests get half of the heap.
-        int mostOpen = (int) (Runtime.getRuntime().maxMemory() / 2 / OPEN_REQUEST_BYTES / lanes.count());
+        Room room = Room.inHeapOf(Runtime.getRuntime().maxMemory());
         var lines = new Progress(lanes.count(), progress);
         var gateways = new Gateways(stage.nodes());
         var running = new CountDownLatch(lanes.count());
@@ -89,7 +86,7 @@ public final class Driver implements AutoCloseable {
                             devices,
                             histories.get(index),
                             gateways,
-                            mostOpen);
+                            room);
                     lane.probeAfter(faults, onServed);
                     return lane.run(lines, running);
                 });

@@ -6,6 +6,7 @@ import coop.tidewater.lab.crowd.Gateways;
 import coop.tidewater.lab.crowd.NodeApi;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Probe;
+import coop.tidewater.lab.crowd.Room;
 import coop.tidewater.lab.crowd.Stage;
 import coop.tidewater.lab.device.Devices;
 import coop.tidewater.lab.workload.Fault;
@@ -44,13 +45,13 @@ final class Lane {
             Optional<Devices> devices,
             ClientHistory history,
             Gateways gateways,
-            int mostOpen) {
+            Room room) {
         this.stage = stage;
         this.script = script;
         loop = shared.loop();
         withDevices = devices.map(own -> new DeviceNodes(shared, own, stage));
         NodeApi nodes = withDevices.isPresent() ? withDevices.get() : shared;
-        clients = new Clients(stage, loop, nodes, history, gateways, mostOpen);
+        clients = new Clients(stage, loop, nodes, history, gateways, room);
     }
 
     /** @param onServed told of each of this lane's nodes as it serves again after a fault */
