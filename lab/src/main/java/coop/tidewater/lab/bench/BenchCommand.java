@@ -111,8 +111,8 @@ public final class BenchCommand implements Callable<Integer> {
         var crowding = new Crowding(processes, Runtime.getRuntime().availableProcessors());
         Map<String, Object> options = new LinkedHashMap<>();
         ShareRecord record;
-        Optional<Release> release =
-                Optional.ofNullable(releaseFolder).map(folder -> new Release(folder, planOptions.workloadFile()));
+        Optional<OtherRelease> release =
+                Optional.ofNullable(releaseFolder).map(folder -> new OtherRelease(folder, planOptions.workloadFile()));
         try (LocalNetwork network = new LocalNetwork(plan, processes, wide, release, parentFolder)) {
             output.progress("founding %,d members, %,d spaces and %s GB of posts"
                     .formatted(
@@ -230,9 +230,9 @@ public final class BenchCommand implements Callable<Integer> {
                     + " \"pick\": \"busiest\" does, and be no lie and no leave: played nodes suffer none");
         }
         if (releaseFolder != null
-                && (realNodes != null || keptMegabytes != null || plan.nodes() > Release.MOST_NODES)) {
+                && (realNodes != null || keptMegabytes != null || plan.nodes() > OtherRelease.MOST_NODES)) {
             throw new WorkloadException(
-                    "--release takes up to " + Release.MOST_NODES + " nodes, all of them real, and no --keep-mb");
+                    "--release takes up to " + OtherRelease.MOST_NODES + " nodes, all of them real, and no --keep-mb");
         }
     }
 

@@ -30,7 +30,7 @@ import coop.tidewater.lab.device.DeviceRequest;
 import coop.tidewater.lab.device.Devices;
 import coop.tidewater.lab.load.ClientConnections;
 import coop.tidewater.lab.load.Driver;
-import coop.tidewater.lab.load.Lanes;
+import coop.tidewater.lab.load.LaneLayout;
 import coop.tidewater.lab.load.RunClock;
 import coop.tidewater.lab.load.SocketLimit;
 import coop.tidewater.lab.report.ShareRecord;
@@ -103,7 +103,7 @@ final class ClientMachine implements AutoCloseable {
         this.findings = findings;
         this.progress = progress;
         int cores = Runtime.getRuntime().availableProcessors();
-        Lanes lanes = Lanes.of(plan.workload(), plan.nodes(), share, cores);
+        LaneLayout lanes = LaneLayout.of(plan.workload(), plan.nodes(), share, cores);
         transport = new Transport(Math.min(MAX_TRANSPORT_THREADS, cores), LINGER, Integer.MAX_VALUE);
         verifier = new Verifier(network);
         connectionSets = Stream.generate(() -> new ClientConnections(

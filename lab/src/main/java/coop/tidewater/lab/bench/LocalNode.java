@@ -26,7 +26,7 @@ final class LocalNode {
     private final Scratch scratch;
     private Optional<VolatileDisk> volatileDisk = Optional.empty();
     private Optional<SlowDisk> slowDisk = Optional.empty();
-    private Optional<Throttle> throttle = Optional.empty();
+    private Optional<ProcessorQuota> throttle = Optional.empty();
     private @Nullable Process process;
     private boolean isPaused;
     private boolean isRetired;
@@ -59,12 +59,12 @@ final class LocalNode {
 
     synchronized void throttle(double cores) throws IOException {
         if (process != null) {
-            throttle = Optional.of(new Throttle(process.toHandle(), cores));
+            throttle = Optional.of(new ProcessorQuota(process.toHandle(), cores));
         }
     }
 
     synchronized void endThrottle() {
-        throttle.ifPresent(Throttle::close);
+        throttle.ifPresent(ProcessorQuota::close);
         throttle = Optional.empty();
     }
 

@@ -3,10 +3,10 @@
  *
  * <pre>
  * What to run     BenchPlan, PlanOptions, NodeOptions, Founder, Output
- * One machine     BenchCommand, LocalNetwork, LocalNode, Cores, Crowding, Release, Scratch, Shell
+ * One machine     BenchCommand, LocalNetwork, LocalNode, Cores, Crowding, OtherRelease, Scratch, Shell
  * Many machines   FleetCommand and its subcommands, Hosts
  * The clients     ClientMachine, NodeAccess, NodeWatch, NodeMeter
- * The faults      Timeline, Saboteur, Throttle, Part, Departures, OperatorClients
+ * The faults      Timeline, Saboteur, ProcessorQuota, Part, Departures, OperatorClients
  * The checks      NodeAudit, FinalOrder, BooksAudit
  * </pre>
  */

@@ -31,7 +31,7 @@ public final class Driver implements AutoCloseable {
     private static final int MAX_SIGNERS = 8;
 
     private final Stage stage;
-    private final Lanes lanes;
+    private final LaneLayout lanes;
     private final List<ClientConnections> connections;
     private final Optional<Devices> devices;
     private final List<ClientHistory> histories;
@@ -43,7 +43,7 @@ public final class Driver implements AutoCloseable {
     /** @param connections as many sets as the lanes need */
     public Driver(
             Stage stage,
-            Lanes lanes,
+            LaneLayout lanes,
             List<ClientConnections> connections,
             Optional<Devices> devices,
             Findings findings) {
@@ -70,7 +70,7 @@ public final class Driver implements AutoCloseable {
     public Performance run(FaultPlan faults, RunClock clock, IntConsumer onServed, Consumer<String> progress)
             throws InterruptedException, ExecutionException {
         Room room = Room.inHeapOf(Runtime.getRuntime().maxMemory());
-        var lines = new Progress(lanes.count(), progress);
+        var lines = new ProgressLines(lanes.count(), progress);
         var gateways = new Gateways(stage.nodes());
         var running = new CountDownLatch(lanes.count());
         ExecutorService threads = Executors.newThreadPerTaskExecutor(
@@ -79,7 +79,7 @@ public final class Driver implements AutoCloseable {
             var ended = new ExecutorCompletionService<Performance>(threads);
             IntStream.range(0, lanes.count()).forEach(index -> {
                 var _ = ended.submit(() -> {
-                    var lane = new Lane(
+                    var lane = new ClientLane(
                             lanes.stageOf(index, stage),
                             prompter.scriptOf(index),
                             new SocketNodes(connections.get(lanes.connectionSetOf(index)), new Loop(clock, signers)),

@@ -27,7 +27,7 @@ final class Prompter implements AutoCloseable {
     private final Thread writer;
     private int unsignedCues;
 
-    Prompter(Stage stage, Lanes lanes, Executor signers) {
+    Prompter(Stage stage, LaneLayout lanes, Executor signers) {
         this.signers = signers;
         scripts = Stream.generate(Script::new).limit(lanes.count()).toList();
         writer = Thread.ofPlatform().name("arrivals").daemon().start(() -> {

@@ -2,8 +2,8 @@
  * The load generator: it gives the clients of {@code lab.crowd} real time, threads and sockets. Start at {@link Driver}.
  *
  * <pre>
- * Time      RunClock, Loop, Prompter, Progress
- * Threads   Lanes, Lane, ThreadWatch
+ * Time      RunClock, Loop, Prompter, ProgressLines
+ * Threads   LaneLayout, ClientLane, ThreadWatch
  * Sockets   ClientConnections, SocketNodes, DeviceNodes, SocketLimit
  * </pre>
  */

@@ -21,7 +21,7 @@ class SlowHostTest {
         Process spinner = new ProcessBuilder("sh", "-c", "while :; do :; done").start();
         try {
             long startNanos = System.nanoTime();
-            try (var _ = new Throttle(spinner.toHandle(), 0.05)) {
+            try (var _ = new ProcessorQuota(spinner.toHandle(), 0.05)) {
                 awaitUse(spinner, Duration.ofMillis(300));
             }
             assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(3));

@@ -19,13 +19,13 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param workload the file that the plan was read from
  */
-record Release(Path folder, Path workload) {
+record OtherRelease(Path folder, Path workload) {
     /** Their ports must lie in a row. */
     static final int MOST_NODES = 25;
 
     private static final String LIBRARY_PATH = "-Djava.library.path=";
 
-    Release {
+    OtherRelease {
         folder = folder.toAbsolutePath();
         if (!Files.isExecutable(folder.resolve("commons")) || !Files.isDirectory(folder.resolve("dist"))) {
             throw new WorkloadException("--release: " + folder + " has no built release. Run ./commons build there");

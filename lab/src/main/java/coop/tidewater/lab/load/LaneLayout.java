@@ -12,7 +12,7 @@ import coop.tidewater.lab.workload.Workload;
  * @param slices how many lanes each group has
  * @param connectionSets 1, or one for each group: a node reads each connection on one thread, so a heavy load needs more
  */
-public record Lanes(Share share, int homes, int slices, int connectionSets) {
+public record LaneLayout(Share share, int homes, int slices, int connectionSets) {
     /** A lane then rests for nine tenths of the time, which a storm of retries will need. */
     private static final int REQUESTS_OF_A_LANE = 20_000;
 
@@ -24,7 +24,7 @@ public record Lanes(Share share, int homes, int slices, int connectionSets) {
     private static final int MOST_HOMES = 4;
     private static final int MOST_SLICES = 3;
 
-    public static Lanes of(Workload workload, int nodes, Share share, int cores) {
+    public static LaneLayout of(Workload workload, int nodes, Share share, int cores) {
         double weight = (workload.hasDevices() ? COST_OF_A_DEVICE : 1.0) / share.count();
         double actions = weight * workload.phases().get(workload.peakPhase()).rate();
         double requests = weight
@@ -37,7 +37,7 @@ public record Lanes(Share share, int homes, int slices, int connectionSets) {
         int homes = isHeavy || requests > REQUESTS_OF_A_LANE ? Math.clamp(nodes / share.count(), 1, MOST_HOMES) : 1;
         long wanted = Math.min((long) Math.ceil(requests / REQUESTS_OF_A_LANE / homes), cores * 3L / 4 / homes);
         int slices = Math.clamp(wanted, 1, MOST_SLICES);
-        return new Lanes(share, homes, slices, isHeavy && share.count() == 1 ? homes : 1);
+        return new LaneLayout(share, homes, slices, isHeavy && share.count() == 1 ? homes : 1);
     }
 
     int count() {

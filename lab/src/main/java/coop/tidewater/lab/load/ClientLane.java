@@ -21,7 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 
 /** Some of a share's clients, on a thread of their own. */
-final class Lane {
+final class ClientLane {
     /** How long a node has to serve again after the last fault has ended. Only a node that is stuck should need it. */
     private static final double COMEBACK_PATIENCE_SECONDS = 300;
 
@@ -38,7 +38,7 @@ final class Lane {
     private final Clients clients;
     private final List<FaultProbe> probes = new ArrayList<>();
 
-    Lane(
+    ClientLane(
             Stage stage,
             Prompter.Script script,
             SocketNodes shared,
@@ -68,8 +68,8 @@ final class Lane {
     }
 
     /** @param running counts the lanes that have not drained. Each goes on until all have, so that all report their progress. */
-    Performance run(Progress progress, CountDownLatch running) throws InterruptedException {
-        report(progress, Progress.PERIOD_SECONDS);
+    Performance run(ProgressLines progress, CountDownLatch running) throws InterruptedException {
+        report(progress, ProgressLines.PERIOD_SECONDS);
         Workload workload = stage.workload();
         double loadEnd = workload.seconds();
         double drainEnd = loadEnd + workload.longestGiveUpSeconds();
@@ -109,10 +109,10 @@ final class Lane {
         return probes.stream().allMatch(each -> each.probe().isOver());
     }
 
-    private void report(Progress progress, double seconds) {
+    private void report(ProgressLines progress, double seconds) {
         loop.at(seconds, () -> {
             progress.add(seconds, clients.tally());
-            report(progress, seconds + Progress.PERIOD_SECONDS);
+            report(progress, seconds + ProgressLines.PERIOD_SECONDS);
         });
     }
 }

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class LanesTest {
+class LaneLayoutTest {
     private static final Workload OVERLOAD = new Scaling(1, 0.001, 1, OptionalDouble.empty())
             .apply(Workload.read(Path.of("../workloads/overload.json")));
 
@@ -34,7 +34,7 @@ class LanesTest {
                 Hash.ZERO,
                 ActionSigner.of(cast, Hash.ZERO),
                 Variation.of(ClientKind.FIXED));
-        Lanes lanes = Lanes.of(OVERLOAD, nodes, whole.share(), 16);
+        LaneLayout lanes = LaneLayout.of(OVERLOAD, nodes, whole.share(), 16);
 
         assertThat(lanes.count()).isEqualTo(count);
         IntStream.range(0, cast.accounts())

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Makes one line of what all lanes have had by the same moment. */
-final class Progress {
+final class ProgressLines {
     static final double PERIOD_SECONDS = 10;
 
     private record Part(Waits waits, long retries) {}
@@ -18,7 +18,7 @@ final class Progress {
     private final Consumer<String> out;
     private final Map<Double, List<Part>> partsBySeconds = new HashMap<>();
 
-    Progress(int lanes, Consumer<String> out) {
+    ProgressLines(int lanes, Consumer<String> out) {
         this.lanes = lanes;
         this.out = out;
     }

@@ -10,7 +10,7 @@ import java.time.Duration;
  * Holds a process to so many cores as a host's quota does: once it has used a period's allowance it is stopped until the next, and what
  * it has overdrawn counts against that. It needs no privilege, as a control group would.
  */
-final class Throttle implements AutoCloseable {
+final class ProcessorQuota implements AutoCloseable {
     private static final Duration PERIOD = Duration.ofMillis(100);
 
     /** Linux counts a process's time in steps of this. */
@@ -23,7 +23,7 @@ final class Throttle implements AutoCloseable {
     /** Its kill is built in, so a signal costs no new process. */
     private final Process shell;
 
-    Throttle(ProcessHandle process, double cores) throws IOException {
+    ProcessorQuota(ProcessHandle process, double cores) throws IOException {
         this.process = process;
         allowanceNanos = Math.round(cores * PERIOD.toNanos());
         String signalling = "while read signal; do kill -$signal $0; done; kill -CONT $0";
