@@ -103,6 +103,7 @@ export function isInEffect(motion: Motion, access: Access): boolean {
     case "pay":
     case "payDebt":
     case "claim":
+    case "rent":
     case "bylaws":
     case "lapse":
       return false;
@@ -162,6 +163,14 @@ export function isAwaited(approval: Operation, { votes }: Access): boolean {
         motion.kind === "claim" &&
         isSameName(motion.change.name, change.name) &&
         isSameMotion(motion, { kind: "claim", change: { ...change, name: motion.change.name } })
+      );
+    }
+    if (approval.kind === "changeRent") {
+      const { change } = approval;
+      return (
+        motion.kind === "rent" &&
+        isSameName(motion.change.name, change.name) &&
+        isSameMotion(motion, { kind: "rent", change: { ...change, name: motion.change.name } })
       );
     }
     return approval.kind === "adoptBylaws" && isSameMotion(motion, { kind: "bylaws", bylaws: approval.bylaws });

@@ -1,5 +1,5 @@
 /** A script of its own, which `deferred.ts` runs. */
-import { registerOfSheet, rowsOfSheet } from "../src/sheet.ts";
+import { registerOfSheet, rentsOfSheet, rowsOfSheet } from "../src/sheet.ts";
 
-export const sheetReader = { registerOfSheet, rowsOfSheet };
+export const sheetReader = { registerOfSheet, rentsOfSheet, rowsOfSheet };
 Object.assign(globalThis, { sheetReader });

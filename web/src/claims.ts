@@ -7,7 +7,8 @@ import { Name } from "./run-id.ts";
 import { KeyNumber } from "./tree.ts";
 import { choice, type Decoded, fixed, mapped, plusOne, record, text, toHex, varint, where, whole } from "./wire.ts";
 
-const LAST_DAY = 2_932_896n;
+/** 31 December 9999. */
+export const LAST_DAY = 2_932_896n;
 const MAX_NAME_BYTES = 64;
 const LEAST_CODE = 1n << 52n;
 
@@ -55,9 +56,16 @@ export const claimKey = (party: bigint | undefined, name: string, slot = INVOICE
   slot,
 });
 
+/** An invoice, or a rent that a landlord states, is paid by its very name. */
+export const isPayableName = (name: string) =>
+  foldName(name) !== "" && new TextEncoder().encode(name).length <= MAX_NAME_BYTES;
+
 const slotFor = (deed: string) => (deed.startsWith("refund") ? REFUND : INVOICE);
 
-/** `amount` is the claim's, or how much of it is forgiven in all. So no change does more if it is repeated. */
+/**
+ * `amount` is the claim's, or how much of it is forgiven or refunded in all. So no change does more if it is repeated. A refund with
+ * the `slot` of a month is of that month's rent.
+ */
 export const ClaimChange = where(
   where(
     record({
@@ -71,11 +79,10 @@ export const ClaimChange = where(
     ({ deed, party, slot, dueDay }) =>
       dueDay <= (deed === "bill" ? LAST_DAY : 0n) &&
       (party === undefined ? deed === "bill" || deed === "forgive" : party <= HIGHEST_ACCOUNT) &&
-      (deed === "forgive" || slot === slotFor(deed)),
+      (deed === "forgive" || (deed.startsWith("refund") ? slot >= REFUND : slot === INVOICE)),
     "that cannot be done to that claim",
   ),
-  ({ deed, name }) =>
-    deed !== "bill" || (foldName(name) !== "" && new TextEncoder().encode(name).length <= MAX_NAME_BYTES),
+  ({ deed, name }) => deed !== "bill" || isPayableName(name),
   `an invoice needs a name of at most ${MAX_NAME_BYTES} bytes, by which it is paid`,
 );
 export type ClaimChange = Decoded<typeof ClaimChange>;

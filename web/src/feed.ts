@@ -1,6 +1,5 @@
 /** Following what is ordered, as it happens or from any position (PROTOCOL.md, section 9). Every entry is verified. */
 
-import { Outcome } from "./actions.ts";
 import { CertifiedHeader, Header } from "./blocks.ts";
 import { type Client, MAX_AGE_MILLIS } from "./client.ts";
 import { hash, Path } from "./crypto.ts";
@@ -8,6 +7,7 @@ import { pause, type Trying } from "./failover.ts";
 import { FeedLines } from "./feed-lines.ts";
 import { FeedSpaces, spaceOf } from "./feed-spaces.ts";
 import type { NodeLink } from "./node.ts";
+import { Outcome } from "./outcome.ts";
 import { queries } from "./queries.ts";
 import { type AnyEntry, entryOf, isRestart, movementsOf } from "./receipts.ts";
 import { Seen } from "./seen.ts";

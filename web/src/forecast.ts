@@ -11,11 +11,12 @@ import {
   mandateCalled,
   nameOf,
 } from "./access.ts";
-import type { Operation, Verdict } from "./actions.ts";
+import type { Operation } from "./actions.ts";
 import { isFor } from "./ballot.ts";
 import { NEWEST_VERSION } from "./blocks.ts";
 import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
+import type { Verdict } from "./outcome.ts";
 import { queries } from "./queries.ts";
 import { sorts } from "./sorts.ts";
 

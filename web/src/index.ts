@@ -38,18 +38,25 @@ export {
   creditOf,
   MAX_POST_BYTES,
   Operation,
-  type Outcome,
   type PayDebt,
   type Role,
   type Row,
   salted,
   signAction,
-  type Verdict,
 } from "./actions.ts";
 export { type Genesis, type Roster, type Seat, signerIndices, supermajority } from "./blocks.ts";
 export { Book, codeInLink, debtOfLink, inVersion3, paymentOf } from "./book.ts";
 export { dayOf, periodOf, startOfMonth } from "./calendar.ts";
-export { type Claim, type ClaimChange, changeClaim, claimCode, claimCodeIn, claimKey, slotOf } from "./claims.ts";
+export {
+  type Claim,
+  type ClaimChange,
+  changeClaim,
+  claimCode,
+  claimCodeIn,
+  claimKey,
+  LAST_DAY,
+  slotOf,
+} from "./claims.ts";
 export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
 export { ClosedSpace, type Legibility, MAX_SEALED_BYTES, MAX_SEALINGS, type Opened } from "./closed/closed-space.ts";
 export { hasPaidMonth } from "./collected.ts";
@@ -100,6 +107,7 @@ export {
   type OutboxOptions,
   type OutboxStore,
 } from "./outbox.ts";
+export type { Outcome, Verdict } from "./outcome.ts";
 export {
   PaymentRun,
   type Progress,
@@ -150,9 +158,22 @@ export {
   registerSecret,
   USUAL_REGISTER,
 } from "./register.ts";
+export {
+  amountOfMonth,
+  amountOn,
+  changeRent,
+  isStated,
+  monthOfDay,
+  NOTICE_DAYS,
+  nextMonthOf,
+  type Rent,
+  type RentChange,
+  type RentOffer,
+} from "./rent.ts";
+export type { MandateTerms, OfferedRent, Rents, RunningRent } from "./rents.ts";
 export { REPEAT_MILLIS, rowsPaidBefore, rowsThatStandTwice } from "./run-review.ts";
 export { ActionClosed, isDenial, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
-export { type Dialect, type RegisterSheet, registerOfSheet, rowsOfSheet } from "./sheet.ts";
+export { type Dialect, type RegisterSheet, registerOfSheet, rentsOfSheet, rowsOfSheet } from "./sheet.ts";
 export { sorts, type Tenancy } from "./sorts.ts";
 export { ballotsOf, clearPoll, drawRoll, Refused, votersOf } from "./space-polls.ts";
 export { type FoundRecord, SpaceRecords } from "./space-records.ts";

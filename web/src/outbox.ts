@@ -21,7 +21,7 @@ import { otherNamesOf, sealTransfer } from "./references.ts";
 import { ActionClosed, type Setback } from "./setback.ts";
 import type { AccountCard } from "./state.ts";
 import { fateOf } from "./statement.ts";
-import { type Collection, sendVolley } from "./volley.ts";
+import { type Collection, type RentOperation, sendVolley } from "./volley.ts";
 import { decode, equal, fromHex, toHex, whole } from "./wire.ts";
 
 /** Where one account's outbox is kept. Several tabs or processes may share it. A change is on the disk when it returns. */
@@ -87,8 +87,8 @@ export interface Sending {
   readonly isPublic?: boolean;
 }
 
-export interface Collected {
-  readonly rent: Collection;
+export interface Collected<T = Collection> {
+  readonly rent: T;
   readonly fate: Delivery;
 }
 
@@ -208,9 +208,18 @@ export class Outbox {
    * Makes any number of monthly payments, hundreds at a time, and gives what became of each. The ledger makes each once, so the store
    * keeps none of them, and after any failure it is safe to read what is due and call this again.
    */
-  async collect(all: readonly Collection[], _: Sending = {}, onEach?: (one: Collected) => void): Promise<Collected[]> {
-    const results: Collected[] = [];
-    const tell = (one: Collected) => {
+  collect(all: readonly Collection[], _: Sending = {}, onEach?: (one: Collected) => void): Promise<Collected[]> {
+    return this.#volley(all, onEach);
+  }
+
+  /** The same for changes of different rents. None does more if it is repeated. */
+  changeRents(all: readonly RentOperation[], onEach?: (one: Collected<RentOperation>) => void) {
+    return this.#volley(all, onEach);
+  }
+
+  async #volley<T extends Operation>(all: readonly T[], onEach?: (one: Collected<T>) => void): Promise<Collected<T>[]> {
+    const results: Collected<T>[] = [];
+    const tell = (one: Collected<T>) => {
       results.push(one);
       onEach?.(one);
     };

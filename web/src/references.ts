@@ -1,5 +1,5 @@
 /** Sealing a transfer's reference, and passing old ones on. An `Outbox` seals by itself, and `statement` opens. */
-import { accessOf, type KeyChange, monthliesOf, openMonths } from "./access.ts";
+import { accessOf, type KeyChange, openMonths } from "./access.ts";
 import { MAX_OTHER_NAMES, type Operation, salted } from "./actions.ts";
 import { KEPT_DAYS, markOf } from "./claims.ts";
 import type { Client } from "./client.ts";
@@ -40,8 +40,8 @@ export async function otherNamesOf(
   const recipient = BigInt(transfer.recipient);
   const { value: own, time } = await newest(client, queries.account(account), trying);
   if (!own || client.verifier.roster(client.verifier.epochId.number).version === 1n) return undefined;
-  const names = monthliesOf(own, time).flatMap((rent) => (rent.recipient === recipient ? rent.name : []));
   const dues = duesAt(client, account, recipient, trying);
+  const names = own.tree || own.extension ? (await dues.rents.byIt()).map(({ rent }) => rent.name) : [];
   // In this order, an invoice that is accepted meanwhile is in one of the lists.
   if (own.tree) for (const { name } of [...(await dues.offered()), ...(await dues.owedBy())]) names.push(name);
   const ended = own.tree ? (await dues.paid()).filter(({ consent }) => consent !== "declined") : [];

@@ -3,7 +3,7 @@
  * the ledger opens none twice. So it keeps no record, and is safe to run again at any time.
  */
 import { accessOf, hasKey, hasLapsed, isOffered } from "./access.ts";
-import type { Operation, Outcome } from "./actions.ts";
+import type { Operation } from "./actions.ts";
 import { hash, labelledHash, SigningKey } from "./crypto.ts";
 import { pause, type Trying } from "./failover.ts";
 import { changeOf, type Line } from "./lines.ts";
@@ -11,6 +11,7 @@ import { INVITATION_DAYS, type LinkOf, linkTo } from "./links.ts";
 import type { Member } from "./member.ts";
 import { accountName } from "./names.ts";
 import { provePossession } from "./new-key.ts";
+import type { Outcome } from "./outcome.ts";
 import { foldName, isSameName } from "./payment-name.ts";
 import { queries, type Reading } from "./queries.ts";
 import type { Coop } from "./quotas.ts";

@@ -1,4 +1,4 @@
-/** A pay run or a register from a CSV file or an .xlsx workbook, read as the command reads it. */
+/** A pay run, a rent roll or a register from a CSV file or an .xlsx workbook, read as the command reads it. */
 import type { RegisterRow } from "./register.ts";
 import { type Row, RowReference } from "./row.ts";
 import { PersonsName } from "./run-id.ts";
@@ -50,6 +50,30 @@ export async function rowsOfSheet(file: Uint8Array, unit: Unit, dialect: Dialect
   });
   demand(rows.length > 0, "the file has no rows");
   return rows;
+}
+
+/** No heading is the very name of the first column, so that a register's own "account" beside the ledger's is refused, and not preferred. */
+const rentRoll = (unit: Unit): SheetKind<"ledger account" | "rent"> => ({
+  columns: {
+    "ledger account": { otherHeadings: ["ledgeraccount", "account", "accountnumber", "accountno"] },
+    rent: { otherHeadings: headingsIn(unit, "rent", "monthlyrent", "rentamount") },
+  },
+  key: { column: "ledger account", form: ACCOUNT_FORM },
+  summed: "rent",
+});
+
+/** Without those who pay no rent. */
+export async function rentsOfSheet(file: Uint8Array, unit: Unit, dialect: Dialect = {}) {
+  const seen = new Set<bigint>();
+  const rows = await readSheet(file, rentRoll(unit), unit, dialect, ({ value, amountOrZero }) => {
+    const [tenant, amount] = [accountIn(value("ledger account")), amountOrZero("rent")];
+    demand(amount >= 0n, "a rent is not negative");
+    demand(amount === 0n || !seen.has(tenant), "an earlier row has the same account: add them up, or use another name");
+    if (amount > 0n) seen.add(tenant);
+    return { tenant, amount };
+  });
+  demand(seen.size > 0, "the file has no rents");
+  return rows.filter(({ amount }) => amount > 0n);
 }
 
 /** With all of its columns, since a mail merge needs people's addresses too. */

@@ -5,6 +5,7 @@ import { Claim, ClaimKey } from "./claims.ts";
 import { Key } from "./crypto.ts";
 import { BallotPaper, Constitution, constitutionPutOff, Poll, PollKey, pollPutOff, Roll } from "./polls.ts";
 import { KeyText, SpaceRecord } from "./records.ts";
+import { Rent, RentOffer } from "./rent.ts";
 import { CreditLine, Listing, Membership, RunRecord } from "./state.ts";
 import { KeyNumber, type Sort } from "./tree.ts";
 import { bytes, type Codec, choice, type Decoded, fixed, flag, list, record, text, varint } from "./wire.ts";
@@ -54,6 +55,12 @@ export const sorts = {
   settled: ofAccount(35, ClaimKey, Claim),
   /** Its debts that have ended under version 4. Strangers can add to them, so read them by party. */
   paid: ofAccount(38, ClaimKey, Claim),
+  /** These two have only the rents of which their mandates do not say all. `Dues.rents` adds the others. */
+  rents: ofAccount(51, ClaimKey, Rent),
+  rentsOwed: ofAccount(52, ClaimKey, Rent),
+  /** Those that it has offered, and those that are offered to it. */
+  rentOffers: ofAccount(53, ClaimKey, RentOffer),
+  rentsOffered: ofAccount(54, ClaimKey, RentOffer),
   /** A treasury's bylaws. */
   constitution: { ...ofAccount(70, Nothing, Constitution), putOff: constitutionPutOff },
   /** Moderators and admins are among them. */

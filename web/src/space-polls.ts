@@ -1,9 +1,10 @@
 /** Drawing up a roll, and reading it and the ballots. To open a poll, vote or elect, send that operation like any other. */
-import type { Operation, Verdict } from "./actions.ts";
+import type { Operation } from "./actions.ts";
 import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
 import { entriesFrom } from "./lists.ts";
 import type { Member } from "./member.ts";
+import type { Verdict } from "./outcome.ts";
 import { type PollKey, ROLL_PAGE, ROLL_PART } from "./polls.ts";
 import { queries } from "./queries.ts";
 import type { Receipt } from "./receipts.ts";

@@ -1,4 +1,4 @@
-import { type Action, Outcome } from "./actions.ts";
+import type { Action } from "./actions.ts";
 import {
   type Anchor,
   blockHash,
@@ -21,6 +21,7 @@ import {
 } from "./blocks.ts";
 import { BlockKeys, hash, included, type Ordinates } from "./crypto.ts";
 import { opens } from "./opening.ts";
+import { Outcome } from "./outcome.ts";
 import { openProof, type Query, type Reading, type StateProof } from "./queries.ts";
 import { type AnyEntry, isRestart, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile, transactionOf } from "./receipts.ts";
 import { headersSealedIn, SettledHeaders, type ShownHeaders } from "./sealed-headers.ts";

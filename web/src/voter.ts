@@ -20,9 +20,9 @@ import {
   takesBack,
   votingKey,
 } from "./access.ts";
-import type { Verdict } from "./actions.ts";
 import { cast, type Electorate, isFor, serves, trusteeOf } from "./ballot.ts";
 import { knownOf, mayHavePaidInVersion2, wouldPayAgainInVersion1 } from "./collected.ts";
+import type { Verdict } from "./outcome.ts";
 import { isSameName } from "./payment-name.ts";
 import type { Account, AccountCard } from "./state.ts";
 import { equal } from "./wire.ts";
@@ -191,6 +191,7 @@ function check(electorate: Electorate, signer: Voter, ward: Party, motion: Motio
     case "pay":
     case "payDebt":
     case "claim":
+    case "rent":
     case "bylaws":
     case "lapse":
       return "unfit change";

@@ -1,6 +1,7 @@
 /** Whose filtered feeds have an action. */
-import { Action, type Verdict } from "../src/actions.ts";
+import { Action } from "../src/actions.ts";
 import { isAbout } from "../src/feed.ts";
+import type { Verdict } from "../src/outcome.ts";
 import type { Entry } from "../src/receipts.ts";
 import { decode } from "../src/wire.ts";
 

@@ -2,7 +2,7 @@
 import { isDeepStrictEqual } from "node:util";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
-import { type Action, actionId, type Operation, Outcome, Post, SALT_BYTES, signAction } from "../src/actions.ts";
+import { type Action, actionId, type Operation, Post, SALT_BYTES, signAction } from "../src/actions.ts";
 import {
   blockHash,
   type CertifiedHeader,
@@ -21,6 +21,7 @@ import {
 } from "../src/blocks.ts";
 import { BLS_CIPHERSUITE, hash, labelledHash, SigningKey } from "../src/crypto.ts";
 import { NO_LINES } from "../src/lines.ts";
+import { Outcome } from "../src/outcome.ts";
 import { type ArrayName, type StateProof, type Summary, stateRoot } from "../src/queries.ts";
 import { Coop } from "../src/quotas.ts";
 import { Payment, RECEIPT_FILE_LABEL, type Receipt, ReceiptFile } from "../src/receipts.ts";

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { Action, actionId, signAction, VERDICTS } from "../src/actions.ts";
+import { Action, actionId, signAction } from "../src/actions.ts";
 import { Anchor, applyEdit, EpochEdit, Genesis } from "../src/blocks.ts";
 import { requestMark } from "../src/book.ts";
 import {
@@ -20,6 +20,7 @@ import {
   Verifier,
 } from "../src/index.ts";
 import { changeOf, LineChain, LinePage, openPage } from "../src/lines.ts";
+import { VERDICTS } from "../src/outcome.ts";
 import { Question, StateProof } from "../src/queries.ts";
 import type { Coop } from "../src/quotas.ts";
 import {

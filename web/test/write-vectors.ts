@@ -2,7 +2,7 @@
 
 import { readFileSync, writeFileSync } from "node:fs";
 import { withdrawalOf } from "../src/access.ts";
-import { Action, actionId, bare, type Operation, VERDICTS } from "../src/actions.ts";
+import { Action, actionId, bare, type Operation } from "../src/actions.ts";
 import {
   Anchor,
   type Certificate,
@@ -17,6 +17,7 @@ import { markOf } from "../src/claims.ts";
 import { LineChain, LinePage, pageOf, walkPage } from "../src/lines.ts";
 import { keyCode, provePossession } from "../src/new-key.ts";
 import { commitmentOf } from "../src/opening.ts";
+import { VERDICTS } from "../src/outcome.ts";
 import { PaymentRun } from "../src/pay-run.ts";
 import { type Query, Question, queries, StateProof } from "../src/queries.ts";
 import type { Payment, Receipt } from "../src/receipts.ts";
@@ -161,6 +162,19 @@ async function actions() {
       kind: "changeClaim",
       account: 7n,
       change: { deed: "forgive", party: 9n, name: "Rent", slot: 686n, amount: 50n, dueDay: 0n },
+    },
+    {
+      kind: "changeRent",
+      account: 7n,
+      change: {
+        deed: "accept",
+        party: 9n,
+        name: "Rent",
+        amount: 600n,
+        firstDay: 20_819n,
+        lastDay: 21_183n,
+        ceiling: 650n,
+      },
     },
     {
       kind: "payFrom",

@@ -16,6 +16,7 @@ import {
 } from "../../src/index.ts";
 import { ConfirmedForm, type Question } from "../confirmation.tsx";
 import { amountOf, Field, type Fields, Folded, LongList, useLoaded, useWatched } from "../parts.tsx";
+import { dayIn, dayWords } from "../rent-words.ts";
 import type { Governed, Session } from "../session.ts";
 import { knownUnit } from "../unit.ts";
 import { claimChangeWords, claimWords, credits, sentence } from "../words.ts";
@@ -26,7 +27,6 @@ import { reviewDue } from "./payment.tsx";
 
 /** A change of the account's tree is seen at once. This is for the turn of a month. */
 const REFRESH_MILLIS = 60_000;
-const DAY_MILLIS = 86_400_000;
 
 const CONSEQUENCES: Record<ClaimChange["deed"], string> = {
   bill: "Nothing is taken from them. It can be paid in parts, and never beyond its amount. Operators can read its name.",
@@ -61,7 +61,6 @@ function useDues({ session, account, record, access }: Governed, read: (dues: Du
 }
 
 const sumOf = (dues: readonly Due[]) => credits(dues.reduce((sum, { left }) => sum + left, 0n));
-const dayWords = (day: bigint) => new Date(Number(day) * DAY_MILLIS).toUTCString().slice(5, 16);
 /** A treasury's own device may only bill and decline. */
 const mayConcede = ({ session, account, access }: Governed) => !access.board.areOfficers || account !== session.account;
 
@@ -278,13 +277,6 @@ function Settled(party: Governed) {
       }
     </DueList>
   );
-}
-
-function dayIn(written: string): bigint {
-  const millis = Date.parse(written);
-  if (!(millis > 0) || new Date(millis).toISOString().slice(0, 10) !== written)
-    throw new RangeError("Write the day like 2027-05-31.");
-  return BigInt(millis / DAY_MILLIS);
 }
 
 function SendInvoice({ session, account }: Governed) {

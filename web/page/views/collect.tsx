@@ -32,7 +32,13 @@ interface Payer {
 /** Those accounts, and then all others who have a monthly payment to the member. */
 async function readPayers(session: Session, accounts: readonly bigint[]): Promise<Payer[]> {
   const { time } = await session.connection.read(queries.card(session.account));
-  const tenants = await session.duesOf(session.account).tenants();
+  const tenants = new Map<bigint, Tenancy[]>();
+  for (const { party, rent, mandate } of await session.duesOf(session.account).rents.toIt()) {
+    // The mandate of a rent on the landlord's terms is for its ceiling.
+    const amount = rent.steps[0]?.amount ?? 0n;
+    if (mandate)
+      tenants.set(party, [...(tenants.get(party) ?? []), { held: false, hasBegun: false, ...mandate, amount }]);
+  }
   return [...new Set([...accounts, ...tenants.keys()])].map((account) => ({
     account,
     rents: tenants.get(account) ?? [],
@@ -214,7 +220,7 @@ function Payers({ session }: { session: Session }) {
         session={session}
         payers={found.tenants}
         title="Who pays you"
-        about="Those from whom you have collected"
+        about="Those who have accepted your rent, or from whom you have collected"
         button="Collect all that is due"
       />
       <PayerList

@@ -2,6 +2,7 @@ import { type Access, accountName, type Entry, type Errand, type Operation, poll
 import { isAwaited, isInEffect, motionOf, standingWords, VOTE_IS_OVER, wardOf } from "../access-words.ts";
 import { ConfirmedForm } from "../confirmation.tsx";
 import { ReceiptButton, useWatched } from "../parts.tsx";
+import { rentRefusal } from "../rent-words.ts";
 import type { Session } from "../session.ts";
 import { actionWords, credits, figure, refusal, setbackWords, when } from "../words.ts";
 
@@ -87,7 +88,7 @@ function receiptReport(entry: Entry, voted: Access | undefined): Report {
     return {
       tone: "bad",
       headline: "Refused",
-      detail: `${refusal(outcome.verdict)} Nothing was ${outcome.verdict === "payer short" ? "paid" : "changed"}.`,
+      detail: `${(operation.kind === "changeRent" ? rentRefusal : refusal)(outcome.verdict)} Nothing was ${outcome.verdict === "payer short" ? "paid" : "changed"}.`,
     };
   }
   if (operation.kind !== "vote" && operation.kind !== "recover") {

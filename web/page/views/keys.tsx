@@ -13,6 +13,7 @@ import { MakeSpareKey, TakeOver } from "./key-file.tsx";
 import { MandateList, SetUpMonthly } from "./mandates.tsx";
 import { AskToLeave } from "./membership.tsx";
 import { Readers } from "./readers.tsx";
+import { RentTerms } from "./rent-terms.tsx";
 import { ApproveRun } from "./runs.tsx";
 import { Trustees } from "./trustees.tsx";
 import { Claim, KeepOnlyThisDevice, Votes } from "./votes.tsx";
@@ -135,6 +136,7 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
           <SetUpMonthly {...treasury} />
           <GiveAllowance {...treasury} />
           <ClaimLists {...treasury} />
+          {treasury.session.connection.hasDebts && <RentTerms {...treasury} />}
           <AskToLeave {...treasury} />
           <AdoptBylaws {...treasury} />
           <details>

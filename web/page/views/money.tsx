@@ -7,6 +7,7 @@ import { OpenLink } from "./codes.tsx";
 import { MakeSpareKey } from "./key-file.tsx";
 import { OwnMandates } from "./mandates.tsx";
 import { Pay, Request } from "./pay.tsx";
+import { RentTerms } from "./rent-terms.tsx";
 import { Statement } from "./statement.tsx";
 import { Steward } from "./steward.tsx";
 
@@ -48,6 +49,11 @@ export function Money({ session }: { session: Session }) {
           </>
         )}
         {own && <OwnMandates {...own} />}
+        {own && session.connection.hasDebts && (
+          <Card title="Rents">
+            <RentTerms {...own} />
+          </Card>
+        )}
         {own && !session.connection.isInVersion1 && (
           <Card title="Invoices and arrears">
             <ClaimLists {...own} />

@@ -23,6 +23,7 @@ import { reviewBylaws } from "./elections.tsx";
 import { reviewByName, reviewTreasurysDebt } from "./invoices.tsx";
 import { withKeyFile } from "./key-file.tsx";
 import { reviewMonthly } from "./mandates.tsx";
+import { reviewRentChange } from "./rent-changes.tsx";
 
 const isRun = (motion: Motion) => motion.kind === "grant" && motion.mandate.kind === "forRun";
 
@@ -32,6 +33,7 @@ function reviewAgreement(session: Session, account: bigint, motion: Motion): Pro
   if (motion.kind === "pay") return reviewByName(session, account, motion);
   if (motion.kind === "payDebt") return reviewTreasurysDebt(session, account, motion);
   if (motion.kind === "claim") return reviewClaimChange(session, account, motion.change);
+  if (motion.kind === "rent") return reviewRentChange(session, account, motion.change);
   if (motion.kind === "bylaws") return reviewBylaws(session, account, motion.bylaws);
   return reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
 }

@@ -1,8 +1,9 @@
 import type { KeyChange } from "../access.ts";
-import { MAX_POST_BYTES, type Operation, type Outcome, type Seal, salted } from "../actions.ts";
+import { MAX_POST_BYTES, type Operation, type Seal, salted } from "../actions.ts";
 import type { Signer } from "../crypto.ts";
 import type { Trying } from "../failover.ts";
 import type { Member } from "../member.ts";
+import type { Outcome } from "../outcome.ts";
 import { queries } from "../queries.ts";
 import type { Entry } from "../receipts.ts";
 import type { RecordWrite, SpaceRecord } from "../records.ts";

@@ -2,6 +2,7 @@ package coop.tidewater.client;
 
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
@@ -55,6 +56,7 @@ public sealed interface SharedLink {
             case 3 -> new Device(in.varint(), NewKey.decode(in));
             case 4 -> PaymentRequest.decode(in, true);
             case 5 -> PaymentRequest.decodeWithSeries(in);
+            case 6 -> new OfRent(ByteBuffer.wrap(in.raw(Integer.BYTES)).getInt(), in.varint(), Mandate.decodeName(in));
             default -> throw new MalformedException("a link is of an unknown kind");
         };
     }
@@ -260,6 +262,16 @@ public sealed interface SharedLink {
             if (madeSecond > 0) {
                 out.varint(madeSecond);
             }
+        }
+    }
+
+    /** Leads each tenant to the terms that the landlord has offered them under that name. It is no secret. */
+    record OfRent(int networkTag, long landlord, String name) implements SharedLink {
+        @Override
+        public void encode(Encoder out) {
+            out.octet(6)
+                    .raw(ByteBuffer.allocate(Integer.BYTES).putInt(networkTag).array());
+            out.varint(landlord).text(name);
         }
     }
 

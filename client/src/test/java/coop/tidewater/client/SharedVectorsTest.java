@@ -12,6 +12,7 @@ import coop.tidewater.protocol.access.Forecast;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.OfferWithBalance;
@@ -31,6 +32,8 @@ import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.claim.RentChange;
+import coop.tidewater.protocol.claim.RentOffer;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -252,6 +255,8 @@ class SharedVectorsTest {
             case "collect for a month" -> new Operation.Collect(9, "Rent", 7, 450, 684);
             case "changeClaim" ->
                 new Operation.ChangeClaim(7, ClaimChange.forgive(9, "Rent", ClaimKey.slotOf(684), 50));
+            case "changeRent" ->
+                new ChangeRent(7, RentChange.accept(9, new RentOffer("Rent", 600, 20_819, 21_183), 650));
             case "drawRoll" -> new Operation.DrawRoll(2, OptionalLong.of(4), List.of(7L, 9L, 300L), true);
             case "openPoll" ->
                 new Operation.OpenPoll(

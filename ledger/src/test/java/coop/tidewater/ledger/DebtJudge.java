@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -203,9 +204,17 @@ final class DebtJudge {
         }
     }
 
-    /** The months that an ended mandate leaves owed. With a full quota they may be added up, and the model then follows suit. */
+    /** The months that an ended mandate leaves owed. With a full quota older versions may add them up, and the model then follows suit. */
     private void checkArrears(ModelTab tab) {
         var listed = new TreeMap<Long, Claim>();
+        Optional.ofNullable(Town.list(ledger, Sorts.RENTS_OWED, tab.debtor, ClaimKey.firstOf(0))
+                        .get(ClaimKey.of(tab.creditor, tab.name, 0)))
+                .ifPresent(rent -> {
+                    seen.accept("months kept without room");
+                    rent.months(rent.firmMonths() - 1)
+                            .forEach(
+                                    month -> listed.put(month, rent.month(month).orElseThrow()));
+                });
         Town.list(ledger, Sorts.DEBTS, tab.debtor, ClaimKey.firstOf(0)).forEach((key, claim) -> {
             if (key.isOfRent() && key.hasNameOf(ClaimKey.of(tab.creditor, tab.name, 0))) {
                 listed.put(key.month(), claim);
@@ -222,7 +231,7 @@ final class DebtJudge {
                                 == month.getValue().left())) {
             return;
         }
-        if (!areQuotasFull) {
+        if (!areQuotasFull || model.isInVersion4()) {
             throw disagreement("an ended mandate leaves other months owed\n" + listed);
         }
         seen.accept("months added up");

@@ -2,6 +2,7 @@ package coop.tidewater.ledger;
 
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Rent;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
@@ -83,6 +84,14 @@ final class DebtLists {
                     left.put(keyOf(tenant.getKey(), rent.name(), ClaimKey.slotOf(month)), rent.amount());
                 }
             }
+        }
+        for (Map.Entry<ClaimKey, Rent> record : all(Sorts.RENTS, creditor, ClaimKey.firstOf(0))) {
+            Rent rent = record.getValue();
+            left.keySet().removeIf(record.getKey()::hasNameOf);
+            rent.months(lastMonth)
+                    .forEach(month -> left.put(
+                            record.getKey().withSlot(ClaimKey.slotOf(month)),
+                            rent.month(month).orElseThrow().left()));
         }
         all(Sorts.CLAIMS, creditor, ClaimKey.firstOf(0))
                 .forEach(claim -> left.put(claim.getKey(), claim.getValue().left()));

@@ -36,7 +36,7 @@ class DebtModelTest {
                         "Request ALREADY_PAID",
                         "Request REQUEST_TOO_OLD",
                         "Request OVER_BUDGET",
-                        "months added up")
+                        "months kept without room")
                 .noneMatch(what -> what.endsWith("CANNOT_TELL"));
     }
 

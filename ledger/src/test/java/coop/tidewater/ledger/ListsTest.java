@@ -14,6 +14,7 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Rent;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.StateProof;
@@ -65,6 +66,7 @@ class ListsTest {
                     expect.accept(List.of(Sorts.INVITED, space), true);
                 }
             });
+            requireTrueRents(ledger, number, account);
             account.extended().ifPresent(access -> {
                 access.monthlies()
                         .forEach(rent -> RentStop.of(rent, access)
@@ -98,6 +100,19 @@ class ListsTest {
                         .isEqualTo(expected.getOrDefault(List.of(sort, owner), Map.of()));
             }
         }
+    }
+
+    /** Both trees agree, and a rent knows how its mandate stands. */
+    private static void requireTrueRents(Ledger ledger, long tenant, Account account) {
+        Town.list(ledger, Sorts.RENTS_OWED, tenant, ClaimKey.firstOf(0)).forEach((key, rent) -> {
+            assertThat(Town.read(ledger, new Query.OfEntry<>(Sorts.RENTS, key.party(), key.withParty(tenant))))
+                    .contains(rent);
+            assertThat(rent.collecting())
+                    .isEqualTo(account.extended()
+                            .flatMap(access -> access.monthly(rent.name(), key.party()))
+                            .map(mandate -> mandate.held() ? Rent.Collecting.HELD : Rent.Collecting.ALLOWED)
+                            .orElse(Rent.Collecting.STOPPED));
+        });
     }
 
     private static List<Tenancy> termsOf(List<?> rents) {

@@ -16,6 +16,7 @@ import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.access.RentStop;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -27,7 +28,11 @@ import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
+import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.claim.RentChange;
+import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.HexFormat;
 import java.util.List;
@@ -506,12 +511,15 @@ class OwedOrPaidTest extends TenantAndLandlord {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-95: only its payer can end a rent", withExceptions = AssertionError.class)
     void aLandlordCanDismissATenant() {
         grant("Rent", 30, JANUARY);
+        collect(30, JANUARY);
 
-        assertThat(perform(LANDLORD, new Operation.Vote(TENANT, new Motion.Cancel("Rent"))))
+        assertThat(perform(LANDLORD, new ChangeRent(LANDLORD, RentChange.end(TENANT, "Rent", 30))))
                 .isEqualTo(DONE);
+        assertThat(ledger.account(TENANT).orElseThrow().extended()).isEmpty();
+        assertThat(Town.list(ledger, Sorts.TENANTS, LANDLORD)).isEmpty();
+        assertThat(Town.list(ledger, Sorts.ACCEPTED_TENANTS, LANDLORD)).isEmpty();
     }
 
     @Test
@@ -542,14 +550,28 @@ class OwedOrPaidTest extends TenantAndLandlord {
     @Test
     void aLandlordsTreeSaysWhatIsOwedOfARentHeldWithoutRoom() {
         holdTwoYearsWithoutRoom();
-        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0)))
-                .isEqualTo(Map.of(ClaimKey.of(TENANT, "Rent", 0), 24L));
+        assertThat(leftByMonth()).hasSize(25).containsKeys(JANUARY, 24L);
 
         withFreshKey(new Motion.Cancel("Rent"));
 
-        assertThat(Town.list(ledger, Sorts.CLAIMED_THROUGH, LANDLORD, ClaimKey.firstOf(0)))
-                .isEmpty();
-        assertThat(Town.list(ledger, Sorts.OWED_THROUGH, TENANT, ClaimKey.firstOf(0)))
+        assertThat(leftByMonth()).hasSize(25).containsKeys(JANUARY, 24L);
+    }
+
+    @Test
+    void monthsThatHadNoRoomAreStillPaidOneByOneAndKeepTheirAmountUnderANewMandate() {
+        grant("Rent", 2, JANUARY);
+        IntStream.range(0, 2).forEach(_ -> town.spendShare(ledger, TENANT));
+        town.vote(ledger, new Change.SetBudget(Town.COOP, Budget.BASE.withMemoryBytes(0)));
+        passUntil(24);
+        cancel("Rent");
+        assertThat(pay(new Debt.Month(LANDLORD, "Rent", JANUARY), 0, 2)).isEqualTo(DONE);
+        town.vote(ledger, new Change.SetBudget(Town.COOP, Budget.BASE));
+        passUntil(26);
+
+        assertThat(grant("Rent", 1, 26)).isEqualTo(DONE);
+        assertThat(leftByMonth()).hasSize(25).containsEntry(24L, 2L).containsEntry(26L, 1L);
+        assertThat(List.of(byHand(50, "Rent"), byHand(49, "Rent"))).containsExactly(BEYOND_CLAIM, DONE);
+        assertThat(Town.list(ledger, Sorts.RENTS, LANDLORD, ClaimKey.firstOf(0)))
                 .isEmpty();
     }
 }

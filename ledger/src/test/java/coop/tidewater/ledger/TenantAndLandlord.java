@@ -32,6 +32,7 @@ import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -119,7 +120,24 @@ abstract class TenantAndLandlord {
     }
 
     long leftToLandlord() {
-        return owedToLandlord().values().stream().mapToLong(Claim::left).sum();
+        return leftByMonth().values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Of the tenant's one rent, by the landlord's claims and its record of the rent. A mandate that has no record adds nothing. */
+    Map<Long, Long> leftByMonth() {
+        var left = new TreeMap<Long, Long>();
+        Town.list(ledger, Sorts.RENTS, LANDLORD, ClaimKey.firstOf(0))
+                .values()
+                .forEach(rent -> rent.months(Months.latestAt(town.nowMillis()))
+                        .filter(rent::isAgreed)
+                        .forEach(month ->
+                                left.put(month, rent.month(month).orElseThrow().left())));
+        owedToLandlord().forEach((key, claim) -> {
+            if (key.isOfRent()) {
+                left.put(key.month(), claim.left());
+            }
+        });
+        return left;
     }
 
     void payAndRefund(long billed, long paid) {

@@ -11,6 +11,7 @@ import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Subject;
@@ -178,7 +179,11 @@ final class AccountRows {
     private void noteChange(Action action, long at) {
         switch (action.operation()) {
             case Operation.SeatBoard elected -> ask(elected.slate().treasury());
-            case Operation.PayBatch _, Operation.ChangeClaim _, Operation.Publish _, Operation.InPolls _ -> {}
+            case Operation.PayBatch _,
+                    Operation.ChangeClaim _,
+                    ChangeRent _,
+                    Operation.Publish _,
+                    Operation.InPolls _ -> {}
             case Operation.Enact(long _, Change.SetFrozen freeze) -> ask(freeze.account());
             case Operation.Invite invite -> ask(invite.member());
             case Operation.SetRole change -> ask(change.member());

@@ -4,13 +4,14 @@ import coop.tidewater.client.Due;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerFeed;
+import coop.tidewater.client.Rents;
 import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
-import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
@@ -22,6 +23,9 @@ import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.claim.Rent;
+import coop.tidewater.protocol.claim.RentChange;
+import coop.tidewater.protocol.claim.RentOffer;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Numbering;
@@ -31,11 +35,11 @@ import java.time.ZoneId;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tables of claims, debts and rents. They are read from the ledger, so its rules are not repeated here. */
 final class ClaimRows {
@@ -110,6 +114,11 @@ final class ClaimRows {
         return switch (action.operation()) {
             case Operation.ChangeClaim(long account, ClaimChange change) ->
                 List.of(new Parties(account, change.party()), new Parties(change.party(), account));
+            case ChangeRent(long account, RentChange change) ->
+                List.of(
+                        change.deed().isLandlords()
+                                ? new Parties(account, change.party())
+                                : new Parties(change.party(), account));
             case Operation.Collect rent -> List.of(new Parties(rent.recipient(), rent.payer()));
             case Operation.PayDebt paid ->
                 List.of(new Parties(
@@ -158,15 +167,17 @@ final class ClaimRows {
         return () -> {
             Dues all = Dues.ofAnyAge(client, creditor);
             Dues dues = debtor.isEmpty() ? all : all.with(Long.parseLong(debtor));
-            OptionalLong changeMillis = all.nextChangeMillis();
+            OptionalLong changeMillis = all.rents().nextChangeMillis();
             Collection<Due> claims = merged(dues.receivables().owed(), dues.settled());
-            Map<Long, List<Tenancy>> tenants = dues.tenants();
+            List<Rents.Running> rents = dues.rents().toIt();
+            List<Rents.Offered> offers = dues.rents().offeredByIt();
             return () -> {
                 if (accounts.follows(creditor)) {
                     deleteClaims(creditor, debtor);
                     changeMillis.ifPresent(millis -> accounts.expectClaimsToChange(creditor, millis));
                     claims.forEach(due -> insert("claims", due));
-                    tenants.forEach((payer, rents) -> rents.forEach(rent -> insert(creditor, payer, rent)));
+                    rents.forEach(rent -> insert(creditor, rent));
+                    offers.forEach(offer -> insert(creditor, offer));
                 }
             };
         };
@@ -176,11 +187,13 @@ final class ClaimRows {
         if (debtor.isEmpty()) {
             database.run("delete from claims where creditor = ?", creditor);
             database.run("delete from rents where recipient = ?", creditor);
+            database.run("delete from rent_offers where recipient = ?", creditor);
         } else if (Long.parseLong(debtor) == ClaimKey.ANYBODY) {
             database.run("delete from claims where creditor = ? and debtor is null", creditor);
         } else {
             database.run("delete from claims where creditor = ? and debtor = ?", creditor, Long.parseLong(debtor));
             database.run("delete from rents where recipient = ? and payer = ?", creditor, Long.parseLong(debtor));
+            database.run("delete from rent_offers where recipient = ? and payer = ?", creditor, Long.parseLong(debtor));
         }
     }
 
@@ -226,15 +239,38 @@ final class ClaimRows {
                 LocalDate.ofEpochDay(claim.day()));
     }
 
-    private void insert(long recipient, long payer, Tenancy rent) {
-        owing.add(new Parties(recipient, payer));
+    private void insert(long recipient, Rents.Running running) {
+        Rent rent = running.rent();
+        owing.add(new Parties(recipient, running.party()));
+        if (!rent.isOver()) {
+            database.queue(
+                    "insert into rents values (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                    recipient,
+                    running.party(),
+                    rent.name(),
+                    rent.steps().getFirst().amount(),
+                    Months.named(rent.nextMonth()),
+                    rent.collecting() == Rent.Collecting.HELD,
+                    rent.ceiling(),
+                    endOf(rent.lastDay()),
+                    rent.isStated(),
+                    rent.collecting() == Rent.Collecting.STOPPED);
+        }
+    }
+
+    private void insert(long recipient, Rents.Offered offer) {
+        RentOffer terms = offer.terms();
         database.queue(
-                "insert into rents values (?, ?, ?, ?, ?, ?)",
+                "insert into rent_offers values (?, ?, ?, ?, ?, ?)",
                 recipient,
-                payer,
-                rent.name(),
-                rent.amount(),
-                Months.named(rent.nextMonth()),
-                rent.held());
+                offer.party(),
+                terms.name(),
+                terms.amount(),
+                LocalDate.ofEpochDay(terms.firstDay()),
+                endOf(terms.lastDay()));
+    }
+
+    private static @Nullable LocalDate endOf(long lastDay) {
+        return lastDay == Claim.LAST_DAY ? null : LocalDate.ofEpochDay(lastDay);
     }
 }

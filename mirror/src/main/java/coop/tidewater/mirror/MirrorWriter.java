@@ -131,7 +131,7 @@ final class MirrorWriter implements AutoCloseable {
     private void rewind() {
         accounts.writeBalances(cursor.position());
         AccountRows.rewind(database, cursor.position());
-        Stream.of("roles", "claims", "debts", "rents", "spaces", "posts", "erasures")
+        Stream.of("roles", "claims", "debts", "rents", "rent_offers", "spaces", "posts", "erasures")
                 .forEach(table -> database.run("delete from " + table));
         database.noteErasure();
         notices.ofRescue(cursor.position());

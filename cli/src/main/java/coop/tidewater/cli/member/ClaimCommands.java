@@ -22,6 +22,7 @@ import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
@@ -63,6 +64,10 @@ public final class ClaimCommands {
                 paramLabel = "TREASURY",
                 description = "The treasury that you act for (default: your own account).")
         private @Nullable String treasury;
+
+        Acting acting() {
+            return acting;
+        }
 
         long own() {
             return treasury == null ? acting.signersAccount() : acting.wallet().account(treasury);
@@ -223,16 +228,19 @@ public final class ClaimCommands {
     @Command(
             name = "refund",
             description =
-                    "Owe a customer back some of what they paid of an invoice. Then pay it with 'commons claim pay'.")
+                    "Owe a customer back some of what they paid of an invoice or a month of rent. Then pay it with 'commons claim pay'.")
     void refund(
             @Mixin Party party,
             @Parameters(paramLabel = "CUSTOMER") String customer,
-            @Parameters(paramLabel = NAME, description = "The invoice's.") String name,
-            @Parameters(paramLabel = AMOUNT, description = "How much of it is then refunded in all.") String amount)
+            @Parameters(paramLabel = NAME, description = "The invoice's, or the rent's.") String name,
+            @Parameters(paramLabel = AMOUNT, description = "How much of it is then refunded in all.") String amount,
+            @Option(names = "--month", paramLabel = "YYYY-MM", description = "Which month of a rent.") @Nullable
+                    YearMonth month)
             throws IOException {
         String normal = PaymentRun.normalised(name);
         long inAll = party.acting.unit().parse(amount);
-        Optional<Claim> before = party.acting.sends() ? refundOf(party, customer, normal) : Optional.empty();
+        String called = month == null ? normal : ClaimReference.ofRefund(normal, Months.number(month));
+        Optional<Claim> before = party.acting.sends() ? refundOf(party, customer, called) : Optional.empty();
         if (before.filter(refund -> refund.amount() >= inAll).isPresent()) {
             Unit unit = party.acting.unit();
             String words =
@@ -246,10 +254,13 @@ public final class ClaimCommands {
                 throw new CommandException(words);
             }
             party.acting.home().warn(words);
-        } else if (party.change(_ -> ClaimChange.refund(party.other(customer), normal, inAll))) {
+        } else if (party.change(_ -> month == null
+                ? ClaimChange.refund(party.other(customer), normal, inAll)
+                : ClaimChange.refund(party.other(customer), normal, Months.number(month), inAll))) {
             party.acting
                     .home()
-                    .say("It is owed, and NOT yet paid. Pay it with 'commons claim pay', under the same name.");
+                    .say("It is owed, and NOT yet paid. Pay it with 'commons claim pay', under the name \""
+                            + Words.harmless(called) + "\".");
         }
     }
 

@@ -5,6 +5,7 @@ import coop.tidewater.cli.sheet.RunReview;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.ClaimWords;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.RentWords;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
@@ -16,6 +17,7 @@ import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
@@ -174,12 +176,19 @@ public final class MandateCommands {
     @Command(
             name = "cancel",
             description =
-                    "End a mandate. A rent's months that have begun stay owed, this one too. One officer is enough.")
+                    "End a mandate. A rent's months that have begun stay owed, and a rent that you have accepted goes on. One officer is enough.")
     void cancel(@Mixin Voting voting, @Parameters(paramLabel = "NAME") String name) throws IOException {
         String normal = PaymentRun.normalised(name);
         voting.vote(_ -> new Motion.Cancel(normal));
         if (voting.acting().sends() && !voting.isDryRun()) {
             try (Session session = voting.acting().open()) {
+                session.duesOf(voting.ward()).rents().byIt().stream()
+                        .filter(each -> each.rent().isStated()
+                                && PaymentName.same(each.rent().name(), normal))
+                        .forEach(each -> voting.acting()
+                                .home()
+                                .say("The rent goes on, until 'commons rent leave' ends it: "
+                                        + RentWords.of(each, session.unit())));
                 List<Due> owed = session.duesOf(voting.ward()).owedBy().stream()
                         .filter(due -> due.key().isOfRent() && due.mandate().isEmpty() && due.isCalled(normal))
                         .toList();
@@ -201,7 +210,8 @@ public final class MandateCommands {
             @Parameters(
                             paramLabel = "PAYER",
                             arity = "0..*",
-                            description = "Without any, all from whom you have collected before.")
+                            description =
+                                    "Without any, all who have accepted a rent of yours, or from whom you have collected before.")
                     @Nullable
                     List<String> named,
             @Option(

@@ -6,6 +6,7 @@ import coop.tidewater.cli.sheet.PaySheet;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.RentWords;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
@@ -17,6 +18,7 @@ import coop.tidewater.client.outbox.Outbox;
 import coop.tidewater.client.outbox.Sent;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
@@ -171,6 +173,10 @@ public final class Acting {
             return perform(operation, finish);
         }
         if (!outcome.succeeded() && !wasEnrolled && outcome.verdict() != Verdict.APPROVED) {
+            if (done.action().operation() instanceof ChangeRent asked) {
+                throw new CommandException(
+                        RentWords.whyNot(asked.change(), outcome.verdict()), new RefusedException(outcome.verdict()));
+            }
             throw new CommandException(
                     outcome.verdict().reason()
                             + switch (outcome.verdict()) {

@@ -11,6 +11,7 @@ import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.RentChange;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.poll.Bylaws;
 import java.time.Duration;
@@ -132,6 +133,7 @@ public final class AccessWords {
                         + Words.harmless(reference) + "\"";
             case Motion.PayDebt pay -> ClaimWords.of(pay.debt(), pay.paid(), pay.amount(), unit);
             case Motion.OfClaim(ClaimChange change) -> ClaimWords.of(change, unit);
+            case Motion.OfRent(RentChange change) -> RentWords.of(change, unit);
             case Motion.OfBylaws(Optional<Bylaws> bylaws) -> PollWords.of(bylaws);
             case Motion.Lapse _ -> "let its invitation lapse";
             case Motion.Halt _ -> "halt the account";

@@ -26,7 +26,9 @@ public final class ClaimWords {
             case BILL -> "bill %s %s, as %s".formatted(party, amount, what);
             case ACCEPT, DECLINE -> "%s %s from %s, for %s".formatted(Words.of(change.deed()), what, party, amount);
             case FORGIVE -> "forgive %s %s in all of %s".formatted(party, amount, what);
-            case REFUND, REFUND_AS_SEARCHED -> "owe %s %s in all, as %s".formatted(party, amount, what);
+            case REFUND, REFUND_AS_SEARCHED ->
+                "owe %s %s in all, as %s%s"
+                        .formatted(party, amount, change.key().isOfRent() ? "the refund of " : "", what);
         };
     }
 

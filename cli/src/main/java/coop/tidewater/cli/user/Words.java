@@ -7,6 +7,7 @@ import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.OfferWithBalance;
@@ -23,6 +24,7 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.RentChange;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.poll.Constitution;
 import coop.tidewater.protocol.proof.Receipt;
@@ -126,6 +128,8 @@ public final class Words {
                 of(asked.invoice().transfer(), unit) + ", from the treasury " + AccountName.of(asked.treasury());
             case Operation.ChangeClaim(long account, ClaimChange change) ->
                 "has " + AccountName.of(account) + " " + ClaimWords.of(change, unit);
+            case ChangeRent(long account, RentChange change) ->
+                "has " + AccountName.of(account) + " " + RentWords.of(change, unit);
             case Depart(long account, OptionalInt coop) ->
                 coop.isPresent()
                         ? "admits " + AccountName.of(account) + " to co-op " + coop.getAsInt()

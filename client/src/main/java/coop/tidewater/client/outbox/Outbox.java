@@ -12,6 +12,7 @@ import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
@@ -145,13 +146,15 @@ public final class Outbox {
         }
     }
 
-    /** Told what became of each collection. */
-    public interface Collecting {
+    /** Told what became of each of many actions. */
+    public interface Listening<T> {
         void applied(Sent sent);
 
         /** It was not signed, or has no receipt. */
-        void failed(Operation.Collect rent, OutboxException why);
+        void failed(T operation, OutboxException why);
     }
+
+    public interface Collecting extends Listening<Operation.Collect> {}
 
     /**
      * Makes any number of monthly payments, hundreds at a time. The ledger makes each once, so the folder keeps none of them, and after
@@ -159,9 +162,19 @@ public final class Outbox {
      */
     public void collect(long account, SigningKey key, List<Operation.Collect> all, Collecting listener)
             throws IOException {
-        var member =
-                new Member(folder.network(), account, key, reserveNumbers(account, key, all.size()), client.clock());
-        new Volley(client, member, listener).send(all);
+        // A payer who has enough for one month pays the older.
+        new Volley<>(client, memberFor(account, key, all.size()), listener)
+                .send(all, rent -> rent.month().orElse(0));
+    }
+
+    /** The same for changes of different rents. None does more if it is repeated. */
+    public void changeRents(long account, SigningKey key, List<ChangeRent> all, Listening<ChangeRent> listener)
+            throws IOException {
+        new Volley<>(client, memberFor(account, key, all.size()), listener).send(all, _ -> 0);
+    }
+
+    private Member memberFor(long account, SigningKey key, int actions) throws IOException {
+        return new Member(folder.network(), account, key, reserveNumbers(account, key, actions), client.clock());
     }
 
     /** The same. A collection asks nothing, so the flag means nothing. */

@@ -11,35 +11,34 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
-/** Keeps many of one account's collections on their way. Each is signed just before it is sent, so none expires in the queue. */
-record Volley(LedgerClient client, Member member, Outbox.Collecting listener) {
+/** Keeps many of one account's actions on their way. Each is signed just before it is sent, so none expires in the queue. */
+record Volley<T extends Operation>(LedgerClient client, Member member, Outbox.Listening<T> listener) {
     private static final int MAX_IN_FLIGHT = 1_000;
 
-    private record Flight(Operation.Collect rent, Action action, CompletableFuture<Receipt> receipt) {}
+    private record Flight<T>(T rent, Action action, CompletableFuture<Receipt> receipt) {}
 
-    void send(List<Operation.Collect> all) {
-        var flights = new ArrayDeque<Flight>();
-        for (Operation.Collect rent : all.stream()
-                .sorted(Comparator.comparingLong(each -> each.month().orElse(0)))
-                .toList()) {
-            // A payer who has enough for one month pays the older.
+    /** @param turnOf none is sent before those of a lower turn have their answers */
+    void send(List<T> all, ToLongFunction<T> turnOf) {
+        var flights = new ArrayDeque<Flight<T>>();
+        for (T rent : all.stream().sorted(Comparator.comparingLong(turnOf)).toList()) {
             while (!flights.isEmpty()
                     && (flights.size() == MAX_IN_FLIGHT
-                            || !flights.getFirst().rent.month().equals(rent.month()))) {
+                            || turnOf.applyAsLong(flights.getFirst().rent) != turnOf.applyAsLong(rent))) {
                 if (!land(flights.removeFirst())) {
                     flights.forEach(this::land);
                     return;
                 }
             }
             Action action = member.sign(Version1Forms.ifNeeded(rent, client.verifier()));
-            flights.add(new Flight(rent, action, client.submit(action)));
+            flights.add(new Flight<>(rent, action, client.submit(action)));
         }
         flights.forEach(this::land);
     }
 
     /** False if no node answers, so that it is no use to go on. */
-    private boolean land(Flight flight) {
+    private boolean land(Flight<T> flight) {
         try {
             Fate fate = new Dispatch(client, flight.action).await(flight.receipt);
             if (fate instanceof Fate.Applied(Receipt receipt)) {

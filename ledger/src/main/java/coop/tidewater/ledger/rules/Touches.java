@@ -12,6 +12,7 @@ import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.access.Office;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
@@ -23,8 +24,10 @@ import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.claim.PaidLink;
+import coop.tidewater.protocol.claim.RentChange;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.Role;
@@ -93,6 +96,10 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                                         .filter(_ -> signer == rent.recipient())));
             case Operation.ChangeClaim(long own, ClaimChange change) ->
                 ofChange(own, change).toList();
+            case ChangeRent(long own, RentChange change) ->
+                change.deed().isLandlords()
+                        ? ofTerms(own, change.party(), change.name())
+                        : ofTerms(change.party(), own, change.name());
             case Depart wanted ->
                 accounts.apply(wanted.account())
                         .map(found -> ofDeparture(wanted, found))
@@ -233,8 +240,28 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                 Stream.concat(
                         ofClaim(own, party, change.name()), ofRents(party, List.of(new Operation.Transfer(own, 1))));
             case REFUND, REFUND_AS_SEARCHED ->
-                Stream.concat(ofClaim(own, party, change.name()), ofClaim(party, own, change.name()));
+                change.key().isOfRent()
+                        ? Stream.concat(
+                                ofTerms(own, party, change.name()).stream(),
+                                ofClaim(
+                                        party,
+                                        own,
+                                        ClaimReference.ofRefund(
+                                                change.name(), change.key().month())))
+                        : Stream.concat(ofClaim(own, party, change.name()), ofClaim(party, own, change.name()));
         };
+    }
+
+    private List<Touch> ofTerms(long landlord, long tenant, String name) {
+        return find(landlord).isEmpty() || find(tenant).isEmpty()
+                ? List.of()
+                : all(
+                        Stream.of(
+                                at(Sorts.TENANTS, landlord, tenant),
+                                at(Sorts.ACCEPTED_TENANTS, landlord, tenant),
+                                from(Sorts.RENT_OFFERS, landlord, () -> ClaimKey.of(tenant, name, 0), 0),
+                                from(Sorts.RENTS_OFFERED, tenant, () -> ClaimKey.of(landlord, name, 0), 0)),
+                        Stream.concat(ofMonth(landlord, tenant, name), ofPending(tenant)));
     }
 
     private List<Touch> ofAllClaims(long creditor, long debtor) {
@@ -242,6 +269,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                 ? List.of()
                 : List.of(
                         from(Sorts.CLAIMS, creditor, () -> ClaimKey.firstOf(debtor), SealedTransfer.MAX_NAMES),
+                        from(Sorts.RENTS, creditor, () -> ClaimKey.firstOf(debtor), SealedTransfer.MAX_NAMES),
                         from(Sorts.SETTLED, creditor, () -> ClaimKey.firstOf(debtor), ClaimBook.MAX_ENDED_OF_ONE_PARTY),
                         from(Sorts.PAID, debtor, () -> ClaimKey.firstOf(creditor), ClaimBook.MAX_ENDED_OF_ONE_PARTY));
     }
@@ -264,11 +292,13 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         from(Sorts.SETTLED, creditor, creditors, 1),
                         from(Sorts.DEBTS, debtor, debtors, 0),
                         from(Sorts.OFFERS, debtor, debtors, 0),
-                        from(Sorts.PAID, debtor, debtors, MONTHS_ON_RECORD))
+                        from(Sorts.PAID, debtor, debtors, MONTHS_ON_RECORD),
+                        from(Sorts.RENTS_OWED, debtor, debtors, 0),
+                        from(Sorts.RENTS, creditor, creditors, 0))
                 .limit(
                         found.flatMap(Account::tree).isPresent()
                                         && find(creditor).isPresent()
-                                ? 5
+                                ? 7
                                 : 2);
     }
 
@@ -278,7 +308,9 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                 : Stream.of(
                         from(Sorts.CLAIMS, landlord, () -> ClaimKey.of(tenant, name, 0), 1),
                         from(Sorts.DEBTS, tenant, () -> ClaimKey.of(landlord, name, 0), 1),
-                        from(Sorts.PAID, tenant, () -> ClaimKey.of(landlord, name, 0), MONTHS_ON_RECORD));
+                        from(Sorts.PAID, tenant, () -> ClaimKey.of(landlord, name, 0), MONTHS_ON_RECORD),
+                        from(Sorts.RENTS_OWED, tenant, () -> ClaimKey.of(landlord, name, 0), 0),
+                        from(Sorts.RENTS, landlord, () -> ClaimKey.of(tenant, name, 0), 0));
     }
 
     private Optional<Account> find(long account) {
@@ -295,8 +327,13 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Motion.Withdraw _ ->
                 Stream.concat(
                         accessOf(ward).flatMap(Access::monthlies).map(rent -> ofStop(ward, rent)), ofPending(ward));
-            case Motion.Halt _, Motion.Lapse _, Motion.Pay _, Motion.PayDebt _, Motion.OfClaim _, Motion.OfBylaws _ ->
-                ofPending(ward);
+            case Motion.Halt _,
+                    Motion.Lapse _,
+                    Motion.Pay _,
+                    Motion.PayDebt _,
+                    Motion.OfClaim _,
+                    Motion.OfRent _,
+                    Motion.OfBylaws _ -> ofPending(ward);
             case Motion.Grant(Mandate.Monthly rent) ->
                 Stream.concat(
                         Stream.of(

@@ -100,6 +100,9 @@ public final class Database implements AutoCloseable {
                         .forEach(table -> run("alter table " + table + " replica identity full"));
             }
         }
+        if (!hasTable("rent_offers")) {
+            runScript("version-4.sql");
+        }
         if (!isSqlite) {
             keepNoSamplesOfTexts();
         }

@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.access;
 
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -47,6 +48,11 @@ public final class Months {
 
     public static boolean isOpen(long month, long timeMillis) {
         return openAt(timeMillis).anyMatch(open -> open == month);
+    }
+
+    /** Of a day that is counted from 1970. */
+    public static long ofDay(long day) {
+        return number(YearMonth.from(LocalDate.ofEpochDay(day)));
     }
 
     public static long number(YearMonth month) {

@@ -3,6 +3,7 @@ package coop.tidewater.protocol.access;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.claim.RentChange;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.poll.Bylaws;
@@ -27,6 +28,7 @@ public sealed interface Motion {
                 || motion instanceof Pay
                 || motion instanceof PayDebt
                 || motion instanceof OfClaim
+                || motion instanceof OfRent
                 || motion instanceof OfBylaws;
     }
 
@@ -43,6 +45,7 @@ public sealed interface Motion {
             when other instanceof PayDebt asked ->
                 moved.debt.isSameAs(asked.debt) && moved.paid == asked.paid && moved.amount == asked.amount;
             case OfClaim(ClaimChange moved) when other instanceof OfClaim(ClaimChange asked) -> moved.hasTermsOf(asked);
+            case OfRent(RentChange moved) when other instanceof OfRent(RentChange asked) -> moved.hasTermsOf(asked);
             default -> false;
         };
     }
@@ -68,6 +71,7 @@ public sealed interface Motion {
             case 10 -> new OfBylaws(Bylaws.decodeIfAny(in));
             case 11 -> new Lapse(OptionalLong.of(in.varint()));
             case 12 -> new PayDebt(Debt.decode(in), in.varint(), in.varint());
+            case 13 -> new OfRent(RentChange.decode(in));
             case 20 -> new Withdraw(Optional.of(Hash.decode(in)));
             default -> throw new MalformedException("there is no motion of kind " + kind);
         };
@@ -168,6 +172,14 @@ public sealed interface Motion {
         @Override
         public void encode(Encoder out) {
             change.encode(out.octet(9));
+        }
+    }
+
+    /** The same for the terms of a rent. */
+    record OfRent(RentChange change) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            change.encode(out.octet(13));
         }
     }
 

@@ -155,7 +155,7 @@ public sealed interface AccountOperations permits Operation {
                     !(motion instanceof Motion.Pay || motion instanceof Motion.PayDebt),
                     "an invoice is approved by paying it from the treasury");
             require(
-                    !(motion instanceof Motion.OfClaim),
+                    !(motion instanceof Motion.OfClaim || motion instanceof Motion.OfRent),
                     "a change of a claim is approved by making it for the treasury");
         }
 

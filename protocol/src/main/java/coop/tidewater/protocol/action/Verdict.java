@@ -110,7 +110,9 @@ public enum Verdict {
     /** Since version 3. */
     CANNOT_TELL(107, "the ledger cannot tell whether that is paid already; see the statement"),
     /** Since version 4. Its outcome says how much is paid. */
-    PAID_MEANWHILE(108, "more or less is paid of that debt than the payment says; look at it again");
+    PAID_MEANWHILE(108, "more or less is paid of that debt than the payment says; look at it again"),
+    SHORT_NOTICE(109, "a raise, and a tenant's leaving, need 30 days' notice"),
+    BEYOND_CEILING(110, "the rent would be above its tenant's ceiling");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

@@ -1,9 +1,7 @@
 package coop.tidewater.protocol.claim;
 
 import coop.tidewater.protocol.access.Access;
-import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
-import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
@@ -58,7 +56,7 @@ public record Book(Source source, long payer, Access access, long timeMillis, lo
     @SafeVarargs
     private Optional<Claim> written(Debt.Claimed debt, Sort<ClaimKey, Claim>... sorts) {
         ClaimKey key = debt.keyFor(payer);
-        if (key.party() == payer && debt.creditor() < Numbering.LIMIT) {
+        if (key.party() == payer && canBeAParty(debt.creditor())) {
             for (Sort<ClaimKey, Claim> sort : sorts) {
                 Optional<Claim> found = source.get(sort, payer, key.withParty(debt.creditor()));
                 if (found.isPresent()) {
@@ -73,23 +71,22 @@ public record Book(Source source, long payer, Access access, long timeMillis, lo
         return source.get(sort, debt.creditor(), debt.keyFor(payer));
     }
 
-    /** A rent owes each month from its mandate's next one on, with no record. */
+    /** A rent owes its months with no claim for any. */
     private Optional<Claim> unwritten(Debt.Month debt) {
         return rentCalled(debt.name(), debt.creditor())
-                .filter(rent -> rent.isDueIn(debt.month()))
                 .filter(_ -> debt.month() > Months.latestAt(timeMillis) - Months.MAX_UNTOUCHED)
-                .map(rent -> Claim.ofRent(rent.name(), rent.amount(), debt.month()));
+                .flatMap(rent -> rent.month(debt.month()));
     }
 
-    public Optional<Mandate.Monthly> rentCalled(String name, long creditor) {
-        return access.monthlies()
-                .filter(rent -> rent.recipient() == creditor && PaymentName.same(rent.name(), name))
-                .findFirst();
+    public Optional<Rent> rentCalled(String name, long creditor) {
+        return Optional.of(creditor)
+                .filter(Book::canBeAParty)
+                .flatMap(_ -> source.get(Sorts.RENTS_OWED, payer, ClaimKey.of(creditor, name, 0)))
+                .or(() -> access.monthly(name, creditor).map(Rent::of));
     }
 
-    /** Months that have not begun are paid in their order. This is the one whose turn it is. */
-    public static long nextToPayAhead(Mandate.Monthly rent, long timeMillis) {
-        return Math.max(rent.nextMonth(), Months.latestAt(timeMillis) + 1);
+    private static boolean canBeAParty(long account) {
+        return account < Numbering.LIMIT;
     }
 
     /**

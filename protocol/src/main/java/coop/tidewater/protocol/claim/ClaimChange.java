@@ -1,11 +1,8 @@
 package coop.tidewater.protocol.claim;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.protocol.access.Mandate;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -48,13 +45,11 @@ public record ClaimChange(Deed deed, long party, String name, long slot, long am
                 party >= (deed == Deed.BILL || deed == Deed.FORGIVE ? ClaimKey.ANYBODY : 0) && party < Numbering.LIMIT,
                 "that needs the other party's account");
         require(
-                deed == Deed.FORGIVE ? slot >= 0 : slot == (deed.isRefund() ? ClaimKey.REFUND : ClaimKey.INVOICE),
+                deed == Deed.FORGIVE ? slot >= 0 : deed.isRefund() ? slot >= ClaimKey.REFUND : slot == ClaimKey.INVOICE,
                 "that cannot be done to that kind of claim");
-        require(
-                deed != Deed.BILL
-                        || (!PaymentName.fold(name).isEmpty()
-                                && name.getBytes(UTF_8).length <= Operation.Transfer.MAX_REFERENCE_BYTES),
-                "an invoice needs a name of at most 64 bytes, by which it is paid");
+        if (deed == Deed.BILL) {
+            ClaimReference.requirePayable(name);
+        }
     }
 
     /** @param debtor or {@link ClaimKey#ANYBODY} */
@@ -77,6 +72,11 @@ public record ClaimChange(Deed deed, long party, String name, long slot, long am
     /** The signer then owes so much, of what that customer's invoice has been paid. */
     public static ClaimChange refund(long customer, String invoice, long inAll) {
         return new ClaimChange(Deed.REFUND, customer, invoice, ClaimKey.REFUND, inAll, 0);
+    }
+
+    /** The same for a month of rent. The refund's name is {@link ClaimReference#ofRefund}. */
+    public static ClaimChange refund(long tenant, String rent, long month, long inAll) {
+        return new ClaimChange(Deed.REFUND, tenant, rent, ClaimKey.slotOf(month), inAll, 0);
     }
 
     /** Of a refund. */

@@ -2,7 +2,10 @@ package coop.tidewater.protocol.claim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.HexFormat;
@@ -18,6 +21,19 @@ public final class ClaimReference {
     private ClaimReference() {}
 
     /** A long name gives its start and its {@linkplain ClaimKey#markOf mark}. */
+    /** An invoice, or a rent that a landlord states, is paid by its very name. */
+    static void requirePayable(String name) {
+        MalformedException.require(
+                !PaymentName.fold(name).isEmpty()
+                        && name.getBytes(UTF_8).length <= Operation.Transfer.MAX_REFERENCE_BYTES,
+                "an invoice or a rent needs a name of at most 64 bytes, by which it is paid");
+    }
+
+    /** The name of what a landlord owes back of that month. */
+    public static String ofRefund(String rent, long month) {
+        return of(rent) + " (" + Months.named(month) + ")";
+    }
+
     public static String of(String name) {
         if (name.getBytes(UTF_8).length <= Operation.Transfer.MAX_REFERENCE_BYTES) {
             return name;

@@ -6,6 +6,8 @@ import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.PaidLink;
+import coop.tidewater.protocol.claim.Rent;
+import coop.tidewater.protocol.claim.RentOffer;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.poll.BallotPaper;
@@ -104,18 +106,26 @@ public final class Sorts {
     /** By customer, its invoices of which version 2 may have forgotten a refund. */
     public static final Sort<ClaimKey, Boolean> DOUBTFUL_REFUNDS =
             new Sort<>(40, Owner.Kind.ACCOUNT, new Format<>(ClaimKey::decode, ClaimKey::encode), Format.NOTHING);
-    /** By landlord and name, the last month of a rent that has bounced, or was owed when it was held, if its claim had no room. */
+    /** From version 3: by landlord and name, the last month of a rent that was owed though its claim had no room. */
     public static final Sort<ClaimKey, Long> OWED_THROUGH = ofMonths(36);
 
     /** The same in the landlord's tree, by tenant and name. */
     public static final Sort<ClaimKey, Long> CLAIMED_THROUGH = ofMonths(37);
 
+    /** By tenant and name, the rents to it of which their mandates do not say all. */
+    public static final Sort<ClaimKey, Rent> RENTS = byClaimKey(51, Rent::decode, Rent::encode);
+
+    /** The same in the tenant's tree, by landlord. */
+    public static final Sort<ClaimKey, Rent> RENTS_OWED = byClaimKey(52, Rent::decode, Rent::encode);
+
+    /** The rents that it has offered, by tenant and name. */
+    public static final Sort<ClaimKey, RentOffer> RENT_OFFERS = byClaimKey(53, RentOffer::decode, RentOffer::encode);
+
+    /** The same in the tenant's tree, by landlord. Anybody can offer one. */
+    public static final Sort<ClaimKey, RentOffer> RENTS_OFFERED = byClaimKey(54, RentOffer::decode, RentOffer::encode);
+
     /** By tenant and name, the mandates to it that a pending motion will end or hold. */
-    public static final Sort<ClaimKey, RentStop> RENT_STOPS = new Sort<>(
-            50,
-            Owner.Kind.ACCOUNT,
-            new Format<>(ClaimKey::decode, ClaimKey::encode),
-            new Format<>(RentStop::decode, RentStop::encode));
+    public static final Sort<ClaimKey, RentStop> RENT_STOPS = byClaimKey(50, RentStop::decode, RentStop::encode);
 
     /** By account. Moderators and admins are among them. */
     public static final Sort<Long, Role> MEMBERS = byNumber(16, Owner.Kind.SPACE, Role::decode, Role::encode);
@@ -180,6 +190,10 @@ public final class Sorts {
             OWED_THROUGH,
             CLAIMED_THROUGH,
             RENT_STOPS,
+            RENTS,
+            RENTS_OWED,
+            RENT_OFFERS,
+            RENTS_OFFERED,
             WARDS,
             RUNS,
             REQUESTS_SUMMARY,
@@ -223,11 +237,16 @@ public final class Sorts {
     }
 
     private static Sort<ClaimKey, Claim> ofClaims(int tag) {
+        return byClaimKey(tag, Claim::decode, Claim::encode);
+    }
+
+    private static <V> Sort<ClaimKey, V> byClaimKey(
+            int tag, Function<Decoder, V> decode, BiConsumer<V, Encoder> encode) {
         return new Sort<>(
                 tag,
                 Owner.Kind.ACCOUNT,
                 new Format<>(ClaimKey::decode, ClaimKey::encode),
-                new Format<>(Claim::decode, Claim::encode));
+                new Format<>(decode, encode));
     }
 
     private static Sort<ClaimKey, Long> ofMonths(int tag) {

@@ -4,9 +4,8 @@ import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.rules.Trees;
-import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.ledger.rules.payments.ClaimBook;
-import coop.tidewater.ledger.rules.payments.EndedRents;
+import coop.tidewater.ledger.rules.payments.RentBook;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
@@ -40,20 +39,13 @@ public final class AccessRules {
     private final Electorate electorate;
     private final Wards wards;
     private final ClaimBook claims;
-    private final EndedRents endedRents;
+    private final RentBook rents;
     private int settled;
 
-    public AccessRules(
-            Records records,
-            Trees trees,
-            Meter meter,
-            Electorate electorate,
-            Wards wards,
-            ClaimBook claims,
-            VersionEnds ends) {
-        this.endedRents = new EndedRents(claims, ends, electorate.timeMillis());
+    public AccessRules(Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, RentBook rents) {
+        this.rents = rents;
+        this.claims = rents.claims();
         this.lists = new AccessLists(trees, claims);
-        this.claims = claims;
         this.records = records;
         this.trees = trees;
         this.meter = meter;
@@ -186,11 +178,13 @@ public final class AccessRules {
 
     /** A rent that would owe a settled month again is refused. */
     private Voter.Result withoutSettledMonths(long ward, Motion motion, Voter.Result result) {
-        return result.verdict() == Verdict.DONE
-                        && motion instanceof Motion.Grant(Mandate.Monthly rent)
-                        && hasASettledMonth(ward, rent)
-                ? new Voter.Result(Verdict.NOT_DUE, result.access())
-                : result;
+        if (result.verdict() != Verdict.DONE || !(motion instanceof Motion.Grant(Mandate.Monthly rent))) {
+            return result;
+        }
+        if (hasASettledMonth(ward, rent)) {
+            return new Voter.Result(Verdict.NOT_DUE, result.access());
+        }
+        return rents.hasPlaceFor(ward, rent) ? result : new Voter.Result(Verdict.OVER_BUDGET, result.access());
     }
 
     private boolean hasASettledMonth(long payer, Mandate.Monthly rent) {
@@ -240,7 +234,10 @@ public final class AccessRules {
     /** Every change that an action makes to an access comes here. It is refused only if it would grow, and there is no room. */
     public Verdict store(long number, Access access) {
         Account account = records.accounts().get(number).orElseThrow();
-        long moreBytes = growthOf(number, account, access) + endedRents.leastBytes(number, account, access);
+        long moreBytes = growthOf(number, account, access)
+                + account.extended()
+                        .map(stored -> RentBook.bytesLeftBy(stored, access))
+                        .orElse(0L);
         return moreBytes > 0 && !meter.limitsOf(account).allow(moreBytes)
                 ? Verdict.OVER_BUDGET
                 : storePrepaid(number, access);
@@ -269,9 +266,7 @@ public final class AccessRules {
         records.accounts().set(number, changed);
         lists.update(number, account.extended(), changed);
         meter.hold(number, moreBytes);
-        if (account.extended().isPresent()) {
-            endedRents.accrue(number, account, access);
-        }
+        rents.follow(number, account, access);
         if (!account.wards().isEmpty()) {
             wards.recount(number, account.accessAt(electorate.timeMillis()));
         }

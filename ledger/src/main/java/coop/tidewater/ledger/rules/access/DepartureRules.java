@@ -10,6 +10,7 @@ import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.SealedTransfer;
@@ -55,6 +56,7 @@ public final class DepartureRules {
             case WriteRecords asked -> asked.puts().isEmpty();
             case Operation.Transfer _,
                     SealedTransfer _,
+                    ChangeRent _,
                     ShareReferences _,
                     Operation.PayRequest _,
                     Operation.PayDebt _,

@@ -116,13 +116,20 @@ public final class ClaimBook {
                 ended -> !ended.getValue().hasLapsedAt(timeMillis);
         return mayHaveAny(creditor)
                 && (mayHave(Sorts.CLAIMS, creditor, debtor, SealedTransfer.MAX_NAMES, isUnlisted)
+                        || mayHave(
+                                Sorts.RENTS,
+                                creditor,
+                                debtor,
+                                SealedTransfer.MAX_NAMES,
+                                rent -> !sealed.otherNames()
+                                        .contains(rent.getKey().mark()))
                         || mayHave(Sorts.PAID, debtor, creditor, MAX_ENDED_OF_ONE_PARTY, isMissed)
                         || mayHave(Sorts.SETTLED, creditor, debtor, MAX_ENDED_OF_ONE_PARTY, isMissed.and(isRecent)));
     }
 
-    private boolean mayHave(
-            Sort<ClaimKey, Claim> sort, long owner, long party, int most, Predicate<Map.Entry<ClaimKey, Claim>> test) {
-        Entries.Range<ClaimKey, Claim> some =
+    private <V> boolean mayHave(
+            Sort<ClaimKey, V> sort, long owner, long party, int most, Predicate<Map.Entry<ClaimKey, V>> test) {
+        Entries.Range<ClaimKey, V> some =
                 trees.of(sort, owner).from(ClaimKey.firstOf(party), most, key -> key.party() == party);
         return some.next().isPresent() || some.entries().stream().anyMatch(test);
     }
@@ -148,74 +155,6 @@ public final class ClaimBook {
 
     boolean hasRoom(long holder, long bytes) {
         return meter.limitsOf(accounts.get(holder).orElseThrow()).allow(bytes);
-    }
-
-    /** Writes down the months that a rent owes through that one, where they have no claim yet. The caller has seen to the room. */
-    void accrue(long debtor, Mandate.Monthly rent, long lastMonth) {
-        for (long month : unwritten(debtor, rent, lastMonth)) {
-            put(rent.recipient(), keyOf(debtor, rent, month), Claim.ofRent(rent.name(), rent.amount(), month));
-        }
-    }
-
-    long bytesToAccrue(long debtor, Mandate.Monthly rent, long lastMonth) {
-        return unwritten(debtor, rent, lastMonth).length * Prices.of(Claim.ofRent(rent.name(), rent.amount(), 0));
-    }
-
-    /** The same as one claim, under the oldest month. */
-    void accrueTogether(long debtor, Mandate.Monthly rent, long lastMonth) {
-        long[] months = unwritten(debtor, rent, lastMonth);
-        if (months.length > 0) {
-            long amount = rent.amount() * Math.min(months.length, Long.MAX_VALUE / rent.amount());
-            put(rent.recipient(), keyOf(debtor, rent, months[0]), Claim.ofRent(rent.name(), amount, months[0]));
-        }
-    }
-
-    /** Version 1 let a rent name an account that did not exist. */
-    private long[] unwritten(long debtor, Mandate.Monthly rent, long lastMonth) {
-        return Months.owed(rent.nextMonth(), lastMonth)
-                .filter(month -> trees.hasAccount(rent.recipient())
-                        && find(rent.recipient(), keyOf(debtor, rent, month)).isEmpty())
-                .toArray();
-    }
-
-    private static ClaimKey keyOf(long debtor, Mandate.Monthly rent, long month) {
-        return ClaimKey.of(debtor, rent.name(), ClaimKey.slotOf(month));
-    }
-
-    /** A month that has bounced stays owed, whenever its mandate ends. */
-    void keepBounced(long debtor, Mandate.Monthly rent, long month) {
-        if (hasRoom(debtor, bytesToAccrue(debtor, rent.notBefore(month), month))) {
-            accrue(debtor, rent.notBefore(month), month);
-        } else {
-            noteOwedThrough(debtor, rent, month);
-        }
-    }
-
-    /** For months whose claims have no room. Their mandate's room covers the note. */
-    void noteOwedThrough(long debtor, Mandate.Monthly rent, long month) {
-        setNote(debtor, keyOfNote(rent), Optional.of(Math.max(month, owedThrough(debtor, rent))));
-    }
-
-    /** The last month that is so noted, or -1. */
-    long owedThrough(long debtor, Mandate.Monthly rent) {
-        return trees.hasAccount(rent.recipient())
-                ? trees.of(Sorts.OWED_THROUGH, debtor).get(keyOfNote(rent)).orElse(-1L)
-                : -1;
-    }
-
-    void dropOwedThrough(long debtor, Mandate.Monthly rent) {
-        if (owedThrough(debtor, rent) >= 0) {
-            setNote(debtor, keyOfNote(rent), Optional.empty());
-        }
-    }
-
-    void setNote(long debtor, ClaimKey key, Optional<Long> month) {
-        trees.of(Sorts.OWED_THROUGH, debtor).set(key, month);
-        trees.of(Sorts.CLAIMED_THROUGH, key.party()).set(key.withParty(debtor), month);
-    }
-
-    private static ClaimKey keyOfNote(Mandate.Monthly rent) {
-        return ClaimKey.of(rent.recipient(), rent.name(), 0);
     }
 
     /** The caller has seen to the room. A month is settled even without any, by at most two records for each mandate. */
@@ -244,11 +183,12 @@ public final class ClaimBook {
         }
     }
 
-    /** Forgets a tenant who has no monthly payment to the landlord any more, and owes no month. */
+    /** Forgets a tenant who has no rent with the landlord any more, and owes no month. */
     void releaseIfQuit(long landlord, long tenant) {
         if (trees.hasAccount(landlord)
                 && trees.of(Sorts.TENANTS, landlord).get(tenant).isEmpty()
                 && trees.of(Sorts.ACCEPTED_TENANTS, landlord).get(tenant).isPresent()
+                && !mayHave(Sorts.RENTS, landlord, tenant, 1, _ -> true)
                 && !mayHave(
                         Sorts.CLAIMS,
                         landlord,

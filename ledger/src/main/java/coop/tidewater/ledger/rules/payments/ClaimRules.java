@@ -2,9 +2,7 @@ package coop.tidewater.ledger.rules.payments;
 
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.ledger.rules.access.AccessRules;
 import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Verdict;
@@ -12,6 +10,7 @@ import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Account;
@@ -26,68 +25,25 @@ public final class ClaimRules {
     private final ClaimBook claims;
     private final DebtBook debts;
     private final LostRecords lost;
-    private final AccessRules accessRules;
     private final long timeMillis;
-
-    /** What a change would come to. Officers vote only on one that could be made, and is not made already. */
-    private record Plan(Verdict verdict, Runnable writing, boolean isMade) {
-        Plan(Verdict verdict, Runnable writing) {
-            this(verdict, writing, false);
-        }
-
-        Plan madeIf(boolean holds) {
-            return new Plan(verdict, writing, holds);
-        }
-
-        static Plan refused(Verdict verdict) {
-            return new Plan(verdict, () -> {});
-        }
-    }
 
     public ClaimRules(Records records, DebtBook debts, LostRecords lost) {
         this.accounts = records.accounts();
         this.lost = lost;
         this.claims = debts.claims();
         this.debts = debts;
-        this.accessRules = debts.accessRules();
         this.timeMillis = debts.timeMillis();
     }
 
     public Verdict change(ActingAccount signer, long number, ClaimChange change) {
-        Account account = accounts.get(number).orElse(null);
-        if (account == null
-                || (change.party() != ClaimKey.ANYBODY
-                        && accounts.get(change.party()).isEmpty())) {
-            return Verdict.NO_SUCH_ACCOUNT;
-        }
-        Access access = account.accessAt(timeMillis);
-        boolean isOfficer = access.board().areOfficers() && access.board().placeOf(signer.number()) >= 0;
-        if (signer.number() != number && !isOfficer) {
-            return Verdict.NO_VOTE;
-        }
-        if (account.frozen() || access.isLocked()) {
-            return Verdict.PAYER_LOCKED;
-        }
-        Plan plan = plan(number, change, signer.actionId());
-        Verdict verdict = plan.verdict == Verdict.DONE
-                        && access.board().areOfficers()
-                        && change.deed().concedes()
-                ? approve(signer, number, new Motion.OfClaim(change), plan)
-                : plan.verdict;
-        if (verdict == Verdict.DONE) {
-            plan.writing.run();
-        }
-        return verdict;
-    }
-
-    /** A vote after the quorum would keep one of the officer's places for ever. */
-    private Verdict approve(ActingAccount officer, long treasury, Motion motion, Plan plan) {
-        if (plan.isMade) {
-            return accessRules.voterOf(officer).vote(treasury, motion).verdict() == Verdict.NO_VOTE
-                    ? Verdict.NO_VOTE
-                    : Verdict.DONE;
-        }
-        return accessRules.approve(officer, treasury, motion);
+        return Plan.carryOut(
+                debts,
+                signer,
+                number,
+                change.party(),
+                new Motion.OfClaim(change),
+                () -> plan(number, change, signer.actionId())
+                        .concedingIf(change.deed().concedes()));
     }
 
     private Plan plan(long own, ClaimChange change, Hash actionId) {
@@ -116,7 +72,7 @@ public final class ClaimRules {
         long dueDay = bill.dueDay() > 0 ? bill.dueDay() : Claim.dayAt(timeMillis);
         var invoice = new Claim(bill.name(), bill.amount(), 0, 0, Claim.Consent.OFFERED, dueDay, secret);
         return claims.hasRoom(creditor, Prices.of(invoice))
-                ? new Plan(Verdict.DONE, () -> claims.put(creditor, bill.key(), invoice))
+                ? Plan.to(() -> claims.put(creditor, bill.key(), invoice))
                 : Plan.refused(Verdict.OVER_BUDGET);
     }
 
@@ -180,22 +136,28 @@ public final class ClaimRules {
     /** Whether it is a month of a held rent, which may be a thief's. Only its debtor can make that a debt. */
     private boolean isUnconfirmed(long creditor, ClaimChange change) {
         return claims.find(creditor, change.key()).isEmpty()
-                && debts.of(change.party())
-                        .rentCalled(change.name(), creditor)
-                        .filter(rent -> rent.held() && change.key().month() > claims.owedThrough(change.party(), rent))
+                && debts.rent(change.party(), creditor, change.name())
+                        .filter(rent -> !rent.isAgreed(change.key().month()))
                         .isPresent();
     }
 
-    /** An invoice has one refund, which can be raised. */
+    /** An invoice or a month has one refund, which can be raised. */
     private Plan refund(long seller, ClaimChange refund) {
-        ClaimKey invoiceKey = refund.key().withSlot(ClaimKey.INVOICE);
-        Claim invoice = claims.find(seller, invoiceKey).orElse(null);
+        boolean isOfRent = refund.key().isOfRent();
+        Claim invoice = (isOfRent
+                        ? monthToRefund(seller, refund)
+                        : claims.find(seller, refund.key().withSlot(ClaimKey.INVOICE)))
+                .orElse(null);
         if (invoice == null || refund.amount() > invoice.paid()) {
             return Plan.refused(invoice == null ? Verdict.NO_SUCH_CLAIM : Verdict.BEYOND_CLAIM);
         }
-        ClaimKey key = refund.key().withParty(seller);
+        ClaimKey invoiceKey = ClaimKey.of(refund.party(), invoice.name(), ClaimKey.INVOICE);
+        if (isOfRent && claims.find(seller, invoiceKey).isPresent()) {
+            return Plan.refused(Verdict.CLAIM_EXISTS);
+        }
+        ClaimKey key = invoiceKey.withParty(seller).withSlot(ClaimKey.REFUND);
         Optional<Claim> recorded = claims.find(refund.party(), key);
-        boolean isInDoubt = lost.mayHaveRefunded(seller, invoiceKey, invoice, recorded);
+        boolean isInDoubt = !isOfRent && lost.mayHaveRefunded(seller, invoiceKey, invoice, recorded);
         if (isInDoubt && refund.deed() != ClaimChange.Deed.REFUND_AS_SEARCHED) {
             return Plan.refused(Verdict.CANNOT_TELL);
         }
@@ -214,13 +176,23 @@ public final class ClaimRules {
         if (!claims.hasRoom(seller, Prices.of(owed))) {
             return Plan.refused(Verdict.OVER_BUDGET);
         }
-        return new Plan(Verdict.DONE, () -> {
+        return Plan.to(() -> {
             lost.endDoubtAboutRefundOf(seller, invoiceKey);
             debts.put(refund.party(), key, owed);
         });
     }
 
+    /** Under the name of its refund. */
+    private Optional<Claim> monthToRefund(long landlord, ClaimChange refund) {
+        long month = refund.key().month();
+        return Optional.of(month)
+                .filter(_ -> Months.number(Months.named(month)) == month)
+                .flatMap(_ ->
+                        debts.between(refund.party(), landlord).find(new Debt.Month(landlord, refund.name(), month)))
+                .map(found -> found.withName(ClaimReference.ofRefund(found.name(), month)));
+    }
+
     private Plan putting(long creditor, ClaimKey key, Claim claim) {
-        return new Plan(Verdict.DONE, () -> debts.put(creditor, key, claim));
+        return Plan.to(() -> debts.put(creditor, key, claim));
     }
 }

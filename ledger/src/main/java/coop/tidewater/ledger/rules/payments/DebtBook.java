@@ -15,6 +15,7 @@ import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.claim.Rent;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Sort;
 import java.util.Map;
@@ -24,20 +25,22 @@ import java.util.stream.Stream;
 /**
  * Finds debts by the {@link Book}, and writes down what becomes of them, for one block.
  *
- * <p>A rent owes each month from its mandate's next one on, with no record. A month is written down as owed only when it bounces, is paid
- * or forgiven in part, is passed over, or outlives its mandate. So no sweep is needed.
+ * <p>A rent owes each month from its next one on, with no claim. A month is written down as owed only when it is paid or forgiven in
+ * part, or is passed over; or, in a rent that its tenant set up, when it bounces or outlives its mandate. So no sweep is needed.
  */
 public final class DebtBook {
     private final Records.Array<Account> accounts;
     private final ClaimBook claims;
+    private final RentBook rents;
     private final AccessRules accessRules;
     private final Book.Source source;
     private final long timeMillis;
     private final long datedFromSecond;
 
-    public DebtBook(Records records, Trees trees, ClaimBook claims, AccessRules accessRules, BlockContext block) {
+    public DebtBook(Records records, Trees trees, RentBook rents, AccessRules accessRules, BlockContext block) {
         this.accounts = records.accounts();
-        this.claims = claims;
+        this.claims = rents.claims();
+        this.rents = rents;
         this.accessRules = accessRules;
         this.source = new TreeSource(trees);
         this.timeMillis = block.timeMillis();
@@ -61,6 +64,18 @@ public final class DebtBook {
 
     ClaimBook claims() {
         return claims;
+    }
+
+    RentBook rents() {
+        return rents;
+    }
+
+    Optional<Account> account(long number) {
+        return accounts.get(number);
+    }
+
+    Optional<Rent> rent(long tenant, long landlord, String name) {
+        return rents.find(tenant, landlord, name, accessOf(tenant).monthly(name, landlord));
     }
 
     AccessRules accessRules() {
@@ -91,8 +106,8 @@ public final class DebtBook {
         if (!key.isOfRent() || key.party() == ClaimKey.ANYBODY) {
             return true;
         }
-        long passedOverBytes = settledRent(of(key.party()), creditor, key, claim)
-                .map(rent -> claims.bytesToAccrue(key.party(), rent, key.month() - 1))
+        long passedOverBytes = settledRent(creditor, key, claim)
+                .map(rent -> rents.bytesToAccrue(key.party(), creditor, rent, key.month() - 1))
                 .orElse(0L);
         return claims.hasRoom(key.party(), passedOverBytes + bytesToWrite(creditor, key, claim));
     }
@@ -102,11 +117,9 @@ public final class DebtBook {
         return isKept && claims.find(creditor, key).isEmpty() ? Prices.of(claim) : 0;
     }
 
-    /** The mandate that would still owe that month, were it not told that it is settled. */
-    private static Optional<Mandate.Monthly> settledRent(Book book, long creditor, ClaimKey key, Claim claim) {
-        return key.isOfRent() && !claim.isOpen()
-                ? book.rentCalled(claim.name(), creditor).filter(rent -> rent.isDueIn(key.month()))
-                : Optional.empty();
+    /** The rent that would still owe that month, were it not told that it is settled. */
+    private Optional<Rent> settledRent(long creditor, ClaimKey key, Claim claim) {
+        return key.isOfRent() && !claim.isOpen() ? rent(key.party(), creditor, claim.name()) : Optional.empty();
     }
 
     /** For a claim that has been paid, forgiven or answered. */
@@ -116,15 +129,33 @@ public final class DebtBook {
         if (debtor == ClaimKey.ANYBODY) {
             return;
         }
-        Book book = of(debtor);
-        Access access = withoutStaleApprovals(book.access(), creditor, key, claim);
-        Optional<Mandate.Monthly> rent = settledRent(book, creditor, key, claim);
-        if (rent.isPresent()) {
-            claims.accrue(debtor, rent.get(), key.month() - 1);
-            access = access.withMonthlies(each -> each.equals(rent.get()) ? each.notBefore(key.month() + 1) : each);
+        Access access = withoutStaleApprovals(accessOf(debtor), creditor, key, claim);
+        Rent rent = settledRent(creditor, key, claim).orElse(null);
+        if (rent == null) {
+            store(debtor, access);
+            return;
         }
-        if (!access.equals(book.access())) {
-            accessRules.storePrepaid(debtor, access);
+        rents.accrue(debtor, creditor, rent, key.month() - 1);
+        Optional<Mandate.Monthly> mandate = access.monthly(rent.name(), creditor);
+        put(
+                debtor,
+                creditor,
+                rent.notBefore(key.month() + 1),
+                access.withMonthlies(
+                        each -> mandate.equals(Optional.of(each)) ? each.notBefore(key.month() + 1) : each));
+    }
+
+    /** A mandate ends with its rent, once nothing is left to collect. */
+    void put(long tenant, long landlord, Rent rent, Access access) {
+        Optional<Mandate.Monthly> mandate = access.monthly(rent.name(), landlord);
+        rents.put(tenant, landlord, rent, mandate);
+        boolean isSpent = mandate.isPresent() && rent.isOver() && !claims.owesRent(tenant, landlord, rent.name());
+        store(tenant, isSpent ? access.withMandate(mandate.get().name(), Optional.empty()) : access);
+    }
+
+    private void store(long account, Access access) {
+        if (!access.equals(accessOf(account))) {
+            accessRules.storePrepaid(account, access);
         }
     }
 

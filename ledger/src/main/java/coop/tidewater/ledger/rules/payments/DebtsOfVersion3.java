@@ -120,14 +120,21 @@ public final class DebtsOfVersion3 {
     /** Twins shared one note of their last owed month, or had one each with the amount in place of the slot. */
     private void moveNote(long tenant, Access stored, Access converted, ClaimKey note, long lastMonth) {
         if (note.slot() != 0) {
-            claims.setNote(tenant, note, Optional.empty());
+            setNote(tenant, note, Optional.empty());
         }
         stored.monthlies()
                 .filter(rent -> ClaimKey.of(rent.recipient(), rent.name(), 0).hasNameOf(note)
                         && (note.slot() == 0 || note.slot() == rent.amount()))
                 .flatMap(rent -> Stream.of(rent, apart(rent)))
                 .filter(converted.mandates()::contains)
-                .forEach(rent -> claims.noteOwedThrough(tenant, rent, lastMonth));
+                .map(rent -> ClaimKey.of(rent.recipient(), rent.name(), 0))
+                .filter(key -> trees.of(Sorts.OWED_THROUGH, tenant).get(key).orElse(-1L) < lastMonth)
+                .forEach(key -> setNote(tenant, key, Optional.of(lastMonth)));
+    }
+
+    private void setNote(long tenant, ClaimKey key, Optional<Long> month) {
+        trees.of(Sorts.OWED_THROUGH, tenant).set(key, month);
+        trees.of(Sorts.CLAIMED_THROUGH, key.party()).set(key.withParty(tenant), month);
     }
 
     /** Version 2 dropped a refund before its invoice, and let a new invoice inherit the lapsed refund of an earlier one with its name. */

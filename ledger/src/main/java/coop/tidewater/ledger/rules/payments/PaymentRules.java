@@ -203,7 +203,7 @@ public final class PaymentRules {
         if (verdict == Verdict.INSUFFICIENT_FUNDS && signer != payer) {
             // The payer's statement gets a line, and only a record that is set has its lines chained.
             accounts.change(payer, same -> same);
-            debts.claims().keepBounced(payer, rent, month);
+            debts.rents().keepBounced(payer, rent, month);
             return Verdict.PAYER_SHORT;
         }
         return verdict;

@@ -9,6 +9,7 @@ import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
+import coop.tidewater.protocol.claim.Rent;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -149,11 +150,14 @@ final class PaymentsByName {
         if (mark.isEmpty()) {
             return reference;
         }
-        return Stream.concat(
+        return Stream.of(
                         rents.stream()
                                 .filter(rent -> rent.recipient() == creditor)
                                 .map(Mandate.Monthly::name),
+                        debts.rents().recorded(payer, new ClaimKey(creditor, mark.getAsLong(), 0)).stream()
+                                .map(Rent::name),
                         claims.namesMarked(payer, creditor, mark.getAsLong()))
+                .flatMap(names -> names)
                 .filter(name -> ClaimKey.markOf(name) == mark.getAsLong()
                         && !ClaimReference.of(name).equals(name))
                 .findFirst()
@@ -162,7 +166,7 @@ final class PaymentsByName {
 
     /** A creditor must not catch a rent or a refund with an invoice of its name, and still be owed it. */
     private SortedMap<ClaimKey, Claim> payableUnder(long creditor, String name) {
-        Optional<Mandate.Monthly> rent = rentCalled(name, creditor);
+        Optional<Rent> rent = rentCalled(name, creditor);
         if (rent.isEmpty() && !claims.mayHaveAny(creditor)) {
             return Collections.emptySortedMap();
         }
@@ -178,12 +182,13 @@ final class PaymentsByName {
         return accepted.isEmpty() ? all : accepted;
     }
 
-    private SortedMap<ClaimKey, Claim> openUnder(long creditor, ClaimKey named, Optional<Mandate.Monthly> rent) {
+    private SortedMap<ClaimKey, Claim> openUnder(long creditor, ClaimKey named, Optional<Rent> rent) {
         long lastMonth = Months.latestAt(timeMillis);
         var all = new TreeMap<ClaimKey, Claim>();
-        rent.ifPresent(found -> Months.owed(found.nextMonth(), lastMonth)
+        rent.ifPresent(found -> found.months(lastMonth)
                 .forEach(month -> all.put(
-                        named.withSlot(ClaimKey.slotOf(month)), Claim.ofRent(found.name(), found.amount(), month))));
+                        named.withSlot(ClaimKey.slotOf(month)),
+                        found.month(month).orElseThrow())));
         claims.named(creditor, named).forEach(written -> all.put(written.getKey(), written.getValue()));
         all.tailMap(named.withSlot(ClaimKey.slotOf(lastMonth + 1))).clear();
         return all;
@@ -219,13 +224,15 @@ final class PaymentsByName {
                 || lost.hasCollected(payer, creditor, name);
     }
 
-    private Optional<Mandate.Monthly> rentCalled(String name, long creditor) {
-        for (Mandate.Monthly rent : rents) {
-            if (rent.recipient() == creditor && fold(rent.name()).equals(fold(name))) {
-                return Optional.of(rent);
+    private Optional<Rent> rentCalled(String name, long creditor) {
+        for (Mandate.Monthly mandate : rents) {
+            if (mandate.recipient() == creditor && fold(mandate.name()).equals(fold(name))) {
+                return debts.rents().find(payer, creditor, name, Optional.of(mandate));
             }
         }
-        return Optional.empty();
+        return claims.mayHaveAny(creditor)
+                ? debts.rents().recorded(payer, ClaimKey.of(creditor, name, 0))
+                : Optional.empty();
     }
 
     private String fold(String name) {

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules.payments;
 
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentName;
@@ -10,6 +11,7 @@ import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.claim.PaidLink;
+import coop.tidewater.protocol.claim.Rent;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
@@ -54,7 +56,9 @@ public record Settlements(DebtBook debts, RequestBook requests, LostRecords lost
                 .orElse(null);
         if (claim == null) {
             boolean hasRent = debt instanceof Debt.Month
-                    && book.rentCalled(debt.name(), debt.creditor()).isPresent();
+                    && book.rentCalled(debt.name(), debt.creditor())
+                            .filter(rent -> rent.isStated() || rent.collecting() != Rent.Collecting.STOPPED)
+                            .isPresent();
             return Settlement.refused(hasRent ? Verdict.NOT_DUE : Verdict.NO_SUCH_CLAIM);
         }
         if (!claim.isOpen()) {
@@ -83,7 +87,7 @@ public record Settlements(DebtBook debts, RequestBook requests, LostRecords lost
     /** Months that have not begun are paid in their order, so that none is written down as owed before its time. */
     private static boolean isTooFarAhead(Book book, Debt.Month debt) {
         return book.rentCalled(debt.name(), debt.creditor())
-                .filter(rent -> debt.month() > Book.nextToPayAhead(rent, book.timeMillis()))
+                .filter(rent -> debt.month() > rent.nextToPayAhead(Months.latestAt(book.timeMillis())))
                 .isPresent();
     }
 

@@ -11,6 +11,9 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.Rent;
+import coop.tidewater.protocol.claim.RentChange;
+import coop.tidewater.protocol.claim.RentOffer;
 import coop.tidewater.protocol.poll.Constitution;
 import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.quota.Quota;
@@ -47,6 +50,7 @@ public final class Prices {
 
     private static final long RUN_BYTES = 80;
     private static final long CLAIM_BYTES = 40;
+    private static final long RENT_BYTES = 128;
     public static final long ROLL_BYTES = 32;
     public static final long ROLL_PAGE_BYTES = 80;
     private static final long POLL_BYTES = 128;
@@ -124,6 +128,7 @@ public final class Prices {
             case Motion.Appoint(Board board) -> TRUSTEE_BYTES * board.trustees().size();
             case Motion.Grant(Mandate mandate) -> of(mandate);
             case Motion.OfClaim(ClaimChange change) -> change.name().getBytes(UTF_8).length;
+            case Motion.OfRent(RentChange change) -> change.name().getBytes(UTF_8).length;
             case Motion.PayDebt payment -> payment.debt().name().getBytes(UTF_8).length;
             case Motion.Pay invoice -> invoice.reference().getBytes(UTF_8).length;
             case Motion.KeepOnly _,
@@ -148,6 +153,17 @@ public final class Prices {
     /** An open one has room for what it may come to. An ended one keeps the price that older versions charged for it. */
     public static long of(Claim claim) {
         return (claim.isOpen() ? 2 : 1) * (CLAIM_BYTES + claim.name().getBytes(UTF_8).length);
+    }
+
+    /** It lies in two trees. A mandate's room covers it. */
+    public static long of(Rent rent) {
+        return rent.collecting() == Rent.Collecting.STOPPED
+                ? 2 * (RENT_BYTES + rent.name().getBytes(UTF_8).length)
+                : 0;
+    }
+
+    public static long of(RentOffer offer) {
+        return 2 * (CLAIM_BYTES + offer.name().getBytes(UTF_8).length);
     }
 
     /** With room for every voter's ballot, so that none fails for memory. */

@@ -1,0 +1,1 @@
+# A rent is its landlord's repeating invoice

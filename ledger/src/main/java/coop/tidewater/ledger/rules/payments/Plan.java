@@ -1,0 +1,64 @@
+package coop.tidewater.ledger.rules.payments;
+
+import coop.tidewater.ledger.rules.ActingAccount;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.state.Account;
+import java.util.function.Supplier;
+
+/**
+ * What a change of a claim or a rent would come to. Officers vote only on one that could be made, and is not made already.
+ *
+ * @param concedes it gives up or owns up to something, and so takes a quorum of a treasury's officers
+ */
+record Plan(Verdict verdict, Runnable writing, boolean isMade, boolean concedes) {
+    static Plan to(Runnable writing) {
+        return new Plan(Verdict.DONE, writing, false, false);
+    }
+
+    static Plan refused(Verdict verdict) {
+        return new Plan(verdict, () -> {}, false, false);
+    }
+
+    Plan madeIf(boolean holds) {
+        return new Plan(verdict, writing, holds, concedes);
+    }
+
+    Plan concedingIf(boolean holds) {
+        return new Plan(verdict, writing, isMade, holds);
+    }
+
+    /** For that account, if the signer speaks for it. Nothing is planned before, so that no stranger learns from a verdict what is owed. */
+    static Verdict carryOut(
+            DebtBook debts, ActingAccount signer, long own, long party, Motion motion, Supplier<Plan> planning) {
+        Account account = debts.account(own).orElse(null);
+        if (account == null
+                || (party != ClaimKey.ANYBODY && debts.account(party).isEmpty())) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        Access access = account.accessAt(debts.timeMillis());
+        boolean isTreasury = access.board().areOfficers();
+        if (signer.number() != own && !(isTreasury && access.board().placeOf(signer.number()) >= 0)) {
+            return Verdict.NO_VOTE;
+        }
+        if (account.frozen() || access.isLocked()) {
+            return Verdict.PAYER_LOCKED;
+        }
+        Plan plan = planning.get();
+        Verdict verdict = plan.verdict;
+        if (verdict == Verdict.DONE && isTreasury && plan.concedes) {
+            // A vote after the quorum would keep one of the officer's places for ever.
+            verdict = !plan.isMade
+                    ? debts.accessRules().approve(signer, own, motion)
+                    : debts.accessRules().voterOf(signer).vote(own, motion).verdict() == Verdict.NO_VOTE
+                            ? Verdict.NO_VOTE
+                            : Verdict.DONE;
+        }
+        if (verdict == Verdict.DONE) {
+            plan.writing.run();
+        }
+        return verdict;
+    }
+}

@@ -1,0 +1,184 @@
+/** Asks before a rent's terms are changed, and has the forms with which a landlord begins. */
+import { type Signal, signal } from "@preact/signals";
+import type { ComponentChildren } from "preact";
+import {
+  accountName,
+  changeClaim,
+  changeRent,
+  monthOfDay,
+  NOTICE_DAYS,
+  Operation,
+  parseAccountName,
+  type RentChange,
+  slotOf,
+} from "../../src/index.ts";
+import { ConfirmedForm, type Question } from "../confirmation.tsx";
+import { amountOf, Choice, Field, type Fields, Folded } from "../parts.tsx";
+import { dayIn, rentChangeWords, rentRefusal } from "../rent-words.ts";
+import type { Governed, Session } from "../session.ts";
+import { rentsIn } from "../sheet.ts";
+import { counted, credits, figure, sentence } from "../words.ts";
+import { reviewClaimChange } from "./claims.tsx";
+import { PayeeName, payeeOf } from "./payee.tsx";
+import { SheetField } from "./sheet-field.tsx";
+
+const NAMED_FAILURES = 5;
+export const DAY_HINT = "Such as 2027-05-01.";
+
+const CONSEQUENCES: Record<RentChange["deed"], string> = {
+  offer: "Nothing is owed until they accept it. It takes the place of an earlier offer. Operators can read its name.",
+  withdraw: "It can then no longer be accepted.",
+  amend: `A raise needs ${NOTICE_DAYS} days' notice, and stays within their ceiling. A month of which anything is paid keeps its amount.`,
+  end: "That cannot be undone. A month of which anything is paid keeps its amount: forgive or refund the days after the end.",
+  accept: `You then owe each month, even if you stop its collection, until you leave with ${NOTICE_DAYS} days' notice. With as much notice, they can raise it up to that ceiling.`,
+  decline: "It can then no longer be accepted.",
+  allow: `With ${NOTICE_DAYS} days' notice, they can raise it up to that ceiling.`,
+  "give notice": `That cannot be undone. The last day is at least ${NOTICE_DAYS} days from today, and you owe all days until then.`,
+};
+
+export async function reviewRentChange(session: Session, account: bigint, change: RentChange): Promise<Question> {
+  const operation = { kind: "changeRent", account, change } as const;
+  Operation.encode(operation); // It throws if the terms are unfit.
+  if (change.party === account) throw new RangeError("That is the same account.");
+  return {
+    title: sentence(rentChangeWords(change)).replace(/\.$/, "?"),
+    says: [
+      <PayeeName key="payee" payee={await payeeOf(session, change.party)} />,
+      CONSEQUENCES[change.deed],
+      account !== session.account &&
+        `You act for ${accountName(account)}. What owes more, or is owed less, needs its officers' quorum.`,
+    ],
+    button: change.deed === "give notice" ? "Yes, give notice" : `Yes, ${change.deed} it`,
+    act: () => session.outbox.send(operation),
+  };
+}
+
+interface DeedProps extends Governed {
+  readonly button: string;
+  readonly deed: RentChange["deed"];
+  readonly terms: (field: Fields) => Parameters<typeof changeRent>[2];
+  readonly children?: ComponentChildren;
+}
+
+export function Deed({ session, account, button, deed, terms, children }: DeedProps) {
+  const review = (field: Fields) => reviewRentChange(session, account, changeRent(account, deed, terms(field)).change);
+  return (
+    <ConfirmedForm button={button} quiet={deed !== "accept"} review={review}>
+      {children}
+    </ConfirmedForm>
+  );
+}
+
+const daysIn = (field: Fields) => ({
+  name: field("name").normalize("NFC"),
+  firstDay: dayIn(field("first")),
+  ...(field("last") && { lastDay: dayIn(field("last")) }),
+});
+
+const NameAndDays = () => (
+  <>
+    <Field label="The rent's name" name="name" initial="Rent" hint="Operators can read it." />
+    <div class="pair">
+      <Field label="Its first day" name="first" hint={DAY_HINT} />
+      <Field label="Its last day" name="last" optional />
+    </div>
+  </>
+);
+
+const SHEETS_DEEDS: Record<string, "offer" | "amend"> = {
+  "Offers new rents": "offer",
+  "Changes running rents": "amend",
+};
+
+const Progress = ({ answered, count }: { answered: Signal<number>; count: number }) =>
+  answered.value > 0 ? (
+    <p class="notice waiting">
+      {figure(answered.value)} of {figure(count)} have their answer. It is safe to send the sheet again.
+    </p>
+  ) : null;
+
+const sumUp = (rows: readonly { amount: bigint }[]) =>
+  `${counted(rows.length, "rent")}, of ${credits(rows.reduce((sum, { amount }) => sum + amount, 0n))} a month in all`;
+
+async function reviewSheet({ session, account }: Governed, field: Fields, data: FormData): Promise<Question> {
+  const [rows, deed, answered] = [await rentsIn(data), SHEETS_DEEDS[field("deed")] ?? "offer", signal(0)];
+  if (deed === "amend" && field("last")) throw new RangeError("A change has no last day. End each rent by itself.");
+  const all = rows.map(({ tenant, amount }) => changeRent(account, deed, { ...daysIn(field), party: tenant, amount }));
+  for (const each of all) Operation.encode(each);
+  return {
+    title: `${deed === "offer" ? "Offer" : "Set"} ${sumUp(rows)}, from ${field("first")}?`,
+    says: [<Progress key="progress" answered={answered} count={all.length} />, CONSEQUENCES[deed]],
+    button: "Yes, send them",
+    async act() {
+      const failures = (await session.outbox.changeRents(all, () => answered.value++)).flatMap(({ rent, fate }) => {
+        const verdict = fate.kind === "receipted" ? fate.entry.receipt.inclusion.outcome.verdict : undefined;
+        if (verdict === "done" || verdict === "claim exists") return [];
+        return `${accountName(rent.change.party)}: ${verdict ? rentRefusal(verdict) : "It has no receipt."}`;
+      });
+      answered.value = 0;
+      session.refresh().catch(() => {});
+      if (failures.length > 0)
+        throw new Error(
+          `${figure(all.length - failures.length)} of ${figure(all.length)} hold. ${failures.slice(0, NAMED_FAILURES).join(" ")}`,
+        );
+    },
+  };
+}
+
+export function LandlordsForms(own: Governed) {
+  const refund = (field: Fields) => {
+    if (!/^\d{4}-\d\d$/.test(field("month"))) throw new RangeError("Write the month like 2027-05.");
+    const { change } = changeClaim(own.account, "refund", {
+      party: parseAccountName(field("tenant")),
+      name: field("name").normalize("NFC"),
+      slot: slotOf(monthOfDay(dayIn(`${field("month")}-01`))),
+      amount: amountOf(field("amount")),
+    });
+    return reviewClaimChange(own.session, own.account, change);
+  };
+  return (
+    <>
+      <Folded summary="Offer a rent">
+        <Deed
+          {...own}
+          button="Review the rent"
+          deed="offer"
+          terms={(field) => ({
+            ...daysIn(field),
+            party: parseAccountName(field("tenant")),
+            amount: amountOf(field("amount")),
+          })}
+        >
+          <div class="pair">
+            <Field label="The tenant" name="tenant" />
+            <Field label="The monthly rent" name="amount" numeric />
+          </div>
+          <NameAndDays />
+        </Deed>
+      </Folded>
+      <Folded summary="Set rents from a sheet">
+        <ConfirmedForm button="Review the rents" quiet review={(field, data) => reviewSheet(own, field, data)}>
+          <SheetField
+            label="The rent roll"
+            hint="A CSV or xlsx file with the columns account and rent."
+            sumUp={async (data) => sentence(sumUp(await rentsIn(data)))}
+          />
+          <Choice label="The sheet" name="deed" options={Object.keys(SHEETS_DEEDS)} />
+          <NameAndDays />
+        </ConfirmedForm>
+      </Folded>
+      <Folded summary="Refund a month of rent">
+        <ConfirmedForm button="Review the refund" quiet review={refund}>
+          <div class="pair">
+            <Field label="Who paid it" name="tenant" />
+            <Field label="For which rent" name="name" initial="Rent" />
+          </div>
+          <div class="pair">
+            <Field label="Which month" name="month" hint="Such as 2027-05." />
+            <Field label="Refunded in all" name="amount" numeric />
+          </div>
+        </ConfirmedForm>
+      </Folded>
+    </>
+  );
+}
