@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down; and shows the mirror's pushes.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-1JaNffmkc4JOLAa1hQ0jf5SA28W7SO632Rdyi4xpIHY=";
+const PAGE_HASH = "sha256-dzSEuS06pwR4qeW2waSEQSghUdJGJCIRsYFkKFkNmbw=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
