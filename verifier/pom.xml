@@ -42,6 +42,7 @@
               <arguments>
                 <argument>-XX:+UseSerialGC</argument>
                 <argument>-XX:TieredStopAtLevel=1</argument>
+                <!-- The launcher finds its subclasses beside it. -->
                 <argument>${project.basedir}/src/main/generator/KernelWriter.java</argument>
                 <argument>${kernels}</argument>
               </arguments>

@@ -1,164 +1,210 @@
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * Writes Kernels.java, the arithmetic behind Field, into the folder given. The JIT keeps vectors in registers only while they are
- * local variables of one method, so each limb needs a name of its own. KernelsTest proves that no sum in the result can round.
+ * Writes the arithmetic behind each kind of Field into the folder given. The JIT keeps vectors in registers only while they are local
+ * variables of one method, so each limb needs a name of its own. KernelsTest proves the result right for every input.
  */
-final class KernelWriter {
-    private static final int LIMBS = 12;
+abstract class KernelWriter {
+    /** The names of two limbs whose product is a term of some column. */
+    record Term(String left, String right) {}
 
-    /** Several short chains of carries hide each other's latency. */
-    private static final int CHAINS = 4;
+    /** Only vectors of so many lanes are transposed. */
+    private static final int WIDE = 8;
 
+    final int limbs;
+
+    private final String name;
+    private final String element;
+    private final String vector;
+    private final String species;
     private final StringBuilder out = new StringBuilder();
 
+    KernelWriter(String name, int limbs, String element, String vector, String species) {
+        this.name = name;
+        this.limbs = limbs;
+        this.element = element;
+        this.vector = vector;
+        this.species = species;
+    }
+
     public static void main(String[] arguments) throws IOException {
-        Path file = Files.createDirectories(Path.of(arguments[0], "coop/tidewater/verifier")).resolve("Kernels.java");
-        String source = new KernelWriter().source();
-        // A newer file would have all the modules after this one compiled again.
-        if (!Files.exists(file) || !Files.readString(file).equals(source)) {
-            Files.writeString(file, source);
+        Path folder = Files.createDirectories(Path.of(arguments[0], "coop/tidewater/verifier"));
+        for (KernelWriter writer : List.of(new LongKernelWriter(), new DoubleKernelWriter())) {
+            Path file = folder.resolve(writer.name + ".java");
+            String source = writer.source();
+            // A newer file would have all the modules after this one compiled again.
+            if (!Files.exists(file) || !Files.readString(file).equals(source)) {
+                Files.writeString(file, source);
+            }
         }
     }
+
+    /** Loads a limb of a factor. */
+    abstract void loadFactor(String factor, int limb);
+
+    /** Defines w + limb: that limb as it counts in a term that passes 2^255, which is 19 in the field. */
+    abstract void wrap(String factor, int limb);
+
+    /** Defines d + limb: twice that limb of a. */
+    abstract void twice(int limb);
+
+    /** Sums each column, carries, and stores the limbs at {@code out}. */
+    abstract void sumAndStore(List<List<Term>> columns);
 
     private String source() {
         out.append("""
                 package coop.tidewater.verifier;
 
-                import static jdk.incubator.vector.DoubleVector.SPECIES_PREFERRED;
-
-                import jdk.incubator.vector.DoubleVector;
+                import jdk.incubator.vector.*;
 
                 /** Written by KernelWriter. */
-                final class Kernels {
-                    static final int LANES = SPECIES_PREFERRED.length();
+                final class %1$s {
+                    private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+                    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+                    static final int LANES = DOUBLES.length();
 
-                    /** 2^255 is 19 in the field. */
-                    private static final double WRAP = 19 * 0x1p-255;
+                    private %1$s() {}
 
-                    private Kernels() {}
-
-                """);
+                """.formatted(name));
         multiply();
         square();
-        limbwise("add(double[] m, int out", "a#.add(b#).intoArray(m, out + # * LANES)");
-        limbwise("subtract(double[] m, int out", "a#.sub(b#).intoArray(m, out + # * LANES)");
+        limbwise("add", "int out", "a#.add(b#).intoArray(m, out + # * LANES)");
+        limbwise("subtract", "int out", "a#.sub(b#).intoArray(m, out + # * LANES)");
         limbwise(
-                "sumAndDifference(double[] m, int sum, int difference",
+                "sumAndDifference",
+                "int sum, int difference",
                 "a#.add(b#).intoArray(m, sum + # * LANES)",
                 "a#.sub(b#).intoArray(m, difference + # * LANES)");
-        unpair();
+        copy();
+        transpose();
         return out.append("}\n").toString().replace(" + 0 * LANES", "");
     }
 
-    /** Horner's rule over a's limbs. Written out flat, the JIT reorders it, spills, and takes half as long again. */
     private void multiply() {
-        line("    static void multiply(double[] m, int out, int a, int b) {");
-        for (int limb = 0; limb < LIMBS; limb++) {
-            load("b", limb);
-            statement("var h%d = DoubleVector.zero(SPECIES_PREFERRED)", limb);
+        begin("multiply", "int out, int a, int b");
+        List<List<Term>> columns = emptyColumns();
+        for (int i = 0; i < limbs; i++) {
+            loadFactor("a", i);
+            loadFactor("b", i);
+            if (i > 0) {
+                wrap("b", i);
+            }
+            for (int j = 0; j < limbs; j++) {
+                columns.get((i + j) % limbs).add(new Term("a" + i, (i + j < limbs ? "b" : "w") + j));
+            }
         }
-        line("        for (int i = %d * LANES; i >= 0; i -= LANES) {", LIMBS - 1);
-        statement("    var limb = DoubleVector.fromArray(SPECIES_PREFERRED, m, a + i)");
-        statement("    var wrapped = h%d.mul(WRAP)", LIMBS - 1);
-        for (int limb = LIMBS - 1; limb > 0; limb--) {
-            statement("    h%d = limb.fma(b%d, h%d)", limb, limb, limb - 1);
-        }
-        statement("    h0 = limb.fma(b0, wrapped)");
-        line("        }");
-        carryAndStore();
+        sumAndStore(columns);
+        end();
     }
 
     private void square() {
-        line("    static void square(double[] m, int out, int a) {");
-        for (int limb = 0; limb < LIMBS; limb++) {
-            load("a", limb);
-        }
-        for (int limb = LIMBS / 2; limb < LIMBS; limb++) {
-            statement("var wrapped%d = a%d.mul(WRAP)", limb, limb);
-        }
-        for (int i = 0; i < LIMBS; i++) {
-            if (i < LIMBS - 1) {
-                statement("var twice%d = a%d.add(a%d)", i, i, i);
+        begin("square", "int out, int a");
+        List<List<Term>> columns = emptyColumns();
+        for (int i = 0; i < limbs; i++) {
+            loadFactor("a", i);
+            if (2 * i >= limbs) {
+                wrap("a", i);
             }
-            for (int j = i; j < LIMBS; j++) {
-                int column = (i + j) % LIMBS;
-                String left = (i == j ? "a" : "twice") + i;
-                String right = (i + j < LIMBS ? "a" : "wrapped") + j;
-                if (i == 0) {
-                    statement("var h%d = %s.mul(%s)", column, left, right);
-                } else {
-                    statement("h%d = %s.fma(%s, h%d)", column, left, right, column);
-                }
+            if (i < limbs - 1) {
+                twice(i);
+            }
+            for (int j = i; j < limbs; j++) {
+                columns.get((i + j) % limbs).add(new Term((i == j ? "a" : "d") + i, (i + j < limbs ? "a" : "w") + j));
             }
         }
-        carryAndStore();
+        sumAndStore(columns);
+        end();
+    }
+
+    private List<List<Term>> emptyColumns() {
+        return IntStream.range(0, limbs).<List<Term>>mapToObj(_ -> new ArrayList<>()).toList();
     }
 
     /** Unrolled, so that it is too long to be inlined, and never uses up a caller's budget in the JIT. */
-    private void limbwise(String head, String... statements) {
-        line("    static void %s, int a, int b) {", head);
-        for (int limb = 0; limb < LIMBS; limb++) {
+    private void limbwise(String kernel, String results, String... statements) {
+        begin(kernel, results + ", int a, int b");
+        for (int limb = 0; limb < limbs; limb++) {
             load("a", limb);
             load("b", limb);
             for (String statement : statements) {
                 statement(statement.replace("#", Integer.toString(limb)));
             }
         }
-        line("    }\n");
+        end();
     }
 
-    /** Each even limb holds the sum of itself and the next, and is split. */
-    private void unpair() {
-        line("    static void unpair(double[] m, int out) {");
-        statement("DoubleVector carry, rounder");
-        for (int limb = 0; limb < LIMBS; limb += 2) {
-            statement("var h%d = DoubleVector.fromArray(SPECIES_PREFERRED, m, out + %d * LANES)", limb, limb);
-            takeCarryFrom(limb);
-            statement("h%d.intoArray(m, out + %d * LANES)", limb, limb);
-            statement("carry.intoArray(m, out + %d * LANES)", limb + 1);
+    /** One element, between a lane and the shelf. The last limb and the first go first, which settles all the bounds checks. */
+    private void copy() {
+        List<Integer> order = IntStream.range(-1, limbs - 1).mapToObj(i -> Math.floorMod(i, limbs)).toList();
+        begin("shelve", "int place, int lane");
+        order.forEach(limb -> statement("m[place + %1$d] = m[lane + %1$d * LANES]", limb));
+        end();
+        begin("fetch", "int lane, int place");
+        order.forEach(limb -> statement("m[lane + %1$d * LANES] = m[place + %1$d]", limb));
+        end();
+    }
+
+    /** Eight elements from the shelf become a register, by three rounds of permutations. Each is read with what follows it. */
+    private void transpose() {
+        begin("fetchEight", "int out, int shelf, int[] places, int from, int flip");
+        for (int row = 0; row < WIDE; row++) {
+            statement(
+                    "var r%d_%d = %s.fromArray(%s, m, shelf + (places[from + %d] ^ flip) * %d)",
+                    WIDE, row, vector, species, row, limbs);
         }
-        line("    }");
-    }
-
-    /** Each chain goes one limb into the next, whose first limb it has made large again. */
-    private void carryAndStore() {
-        statement("DoubleVector carry, rounder");
-        int length = LIMBS / CHAINS;
-        for (int step = 0; step <= length; step++) {
-            for (int chain = 0; chain < CHAINS; chain++) {
-                int limb = (chain * length + step) % LIMBS;
-                takeCarryFrom(limb);
-                if (limb == LIMBS - 1) {
-                    statement("h0 = carry.fma(DoubleVector.broadcast(SPECIES_PREFERRED, WRAP), h0)");
-                } else {
-                    statement("h%d = h%d.add(carry)", limb + 1, limb + 1);
-                }
+        for (int step = WIDE / 2; step > 0; step /= 2) {
+            for (String half : List.of("LOW", "HIGH")) {
+                statement("var %s%d = %s.fromArray(%s, %1$s_%2$d, 0)", half, step, vector, species);
+            }
+            for (int row = 0; row < WIDE && row / step * step < limbs; row++) {
+                statement(
+                        "var r%1$d_%2$d = %3$s%1$d.selectFrom(r%4$d_%5$d, r%4$d_%6$d)",
+                        step, row, (row & step) == 0 ? "LOW" : "HIGH", 2 * step, row & ~step, row | step);
             }
         }
-        for (int limb = 0; limb < LIMBS; limb++) {
-            statement("h%d.intoArray(m, out + %d * LANES)", limb, limb);
+        for (int limb = 0; limb < limbs; limb++) {
+            store("r1_" + limb, limb);
         }
-        line("    }\n");
+        end();
+        for (int step : List.of(WIDE / 2, WIDE / 4, WIDE / 8)) {
+            permutation("LOW", step, lane -> lane & ~step);
+            permutation("HIGH", step, lane -> lane | step);
+        }
     }
 
-    /** Adding and taking away 1.5 x 2^(52 + w) rounds to a multiple of 2^w. It is the only rounding that there is. */
-    private void takeCarryFrom(int limb) {
-        int nextWeight = Math.ceilDiv(255 * (limb + 1), LIMBS);
-        statement("rounder = DoubleVector.broadcast(SPECIES_PREFERRED, 0x1.8p%d)", 52 + nextWeight);
-        statement("carry = h%d.add(rounder).sub(rounder)", limb);
-        statement("h%d = h%d.sub(carry)", limb, limb);
+    private void permutation(String half, int step, IntUnaryOperator source) {
+        String lanes = IntStream.range(0, WIDE)
+                .mapToObj(lane -> Integer.toString(((lane & step) == 0 ? 0 : WIDE) + source.applyAsInt(lane)))
+                .collect(Collectors.joining(", "));
+        line("    private static final %s[] %s_%d = {%s};", element, half, step, lanes);
     }
 
-    private void load(String name, int limb) {
-        statement("var %s%d = DoubleVector.fromArray(SPECIES_PREFERRED, m, %s + %d * LANES)", name, limb, name, limb);
+    final void load(String factor, int limb) {
+        statement("var %1$s%2$d = %3$s.fromArray(%4$s, m, %1$s + %2$d * LANES)", factor, limb, vector, species);
     }
 
-    private void statement(String format, Object... values) {
+    final void store(String value, int limb) {
+        statement("%s.intoArray(m, out + %d * LANES)", value, limb);
+    }
+
+    final void statement(String format, Object... values) {
         line("        " + format + ";", values);
+    }
+
+    private void begin(String kernel, String parameters) {
+        line("    static void %s(%s[] m, %s) {", kernel, element, parameters);
+    }
+
+    private void end() {
+        line("    }\n");
     }
 
     private void line(String format, Object... values) {

@@ -113,7 +113,7 @@ public final class BatchVerifier implements Ed25519Verifier {
 
     private synchronized boolean[] holdEachByKnownKeys(List<SignedMessage> batch) {
         if (ofKnownKeys == null) {
-            ofKnownKeys = new Equations(knownKeys);
+            ofKnownKeys = unit.newEquations(knownKeys);
         }
         return ofKnownKeys.holdEach(batch);
     }

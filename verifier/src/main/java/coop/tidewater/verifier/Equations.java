@@ -61,13 +61,13 @@ public final class Equations {
     private final long[] baseScalar = new long[Scalars.WIDE_LIMBS];
     private final int[] places = new int[LANES];
 
-    public Equations() {
-        this(List.of());
+    public Equations(Arithmetic arithmetic) {
+        this(arithmetic, List.of());
     }
 
     /** @param known keys whose signatures {@link #holdEach} checks by tables that are kept */
-    public Equations(List<PublicKey> known) {
-        this(new Field(placesFor(known.size())), known);
+    public Equations(Arithmetic arithmetic, List<PublicKey> known) {
+        this(arithmetic.newField(placesFor(known.size())), known);
     }
 
     Equations(Field field, List<PublicKey> known) {

@@ -2,9 +2,11 @@ package coop.tidewater.verifier;
 
 import static java.lang.System.Logger.Level.ERROR;
 
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SignedMessage;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +32,7 @@ public class VectorUnit {
     private final LongAdder demand = new LongAdder();
     private final LongAdder checked = new LongAdder();
     private volatile Optional<CheckPrices> prices = Optional.empty();
+    private volatile Arithmetic arithmetic = Arithmetic.DOUBLES;
     private volatile boolean hasBeenWrong;
 
     VectorUnit() {}
@@ -49,6 +52,7 @@ public class VectorUnit {
             return;
         }
         try {
+            arithmetic = KernelRace.among(Arithmetic.ofThisMachine());
             new SelfTest(this).run(() -> outcome.complete(describe()));
             outcome.complete(describe());
         } catch (InterruptedException | RuntimeException | LinkageError e) {
@@ -58,9 +62,10 @@ public class VectorUnit {
     }
 
     private String describe() {
-        return prices().map(found -> "signatures are checked in batches, on %d lanes: %d ns each, and %d one by one"
+        return prices().map(found -> "signatures are checked in batches, on %d lanes of %s: %d ns each, and %d one by one"
                         .formatted(
                                 found.lanes(),
+arithmetic.name().toLowerCase(Locale.ROOT),
                                 found.together(BatchVerifier.GOOD_SIZE) / BatchVerifier.GOOD_SIZE,
                                 found.libraryNanos()))
                 .orElse(WITHOUT + "this machine's vectors are " + (hasBeenWrong ? "wrong" : "no quicker"));
@@ -116,8 +121,12 @@ public class VectorUnit {
         return using(equations -> equations.holdEach(batch));
     }
 
+    Equations newEquations(List<PublicKey> knownKeys) {
+        return new Equations(arithmetic, knownKeys);
+    }
+
     private <T> T using(Function<Equations, T> work) {
-        Equations equations = Objects.requireNonNullElseGet(idle.poll(), Equations::new);
+        Equations equations = Objects.requireNonNullElseGet(idle.poll(), () -> newEquations(List.of()));
         T result = work.apply(equations);
         idle.push(equations);
         return result;

@@ -4,10 +4,11 @@
  * <pre>
  * BatchVerifier         what callers use: the cheapest way for each batch, with the library as a check
  * VectorUnit, SelfTest  whether this process's vectors are right and quick, and their CheckPrices
+ * KernelRace            which Arithmetic is the quickest here
  * Equations             one equation for a whole batch, or one in each lane
  * BucketSum, LaneSums   the sums of points for those two
  * Curve                 one point in each lane
- * Field, Scalars        numbers modulo the prime, on the generated Kernels; and modulo the group's order
+ * Field, Scalars        numbers modulo the prime, on generated kernels; and modulo the group's order
  * </pre>
  */
 package coop.tidewater.verifier;

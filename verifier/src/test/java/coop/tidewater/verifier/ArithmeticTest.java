@@ -9,7 +9,6 @@ import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.crypto.SignedMessage;
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,11 +20,19 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Against BigInteger, on numbers that no hash would give. lab's VerdictComparisonTest has whole signatures. */
+@ParameterizedClass
+@EnumSource(Arithmetic.class)
 class ArithmeticTest {
+    @Parameter
+    Arithmetic arithmetic;
+
     private final Random random = new Random(1);
 
     @BeforeAll
@@ -35,12 +42,12 @@ class ArithmeticTest {
 
     @Test
     void theLoosestProductsAreRight() {
-        var field = new Field(0);
+        Field field = arithmetic.newField(0);
         int one = 9;
         field.setAll(one, ONE);
         for (int trial = 0; trial < 10_000; trial++) {
-            BigInteger a = trial % 2 == 0 ? ragged(255) : withLargestLimbs();
-            BigInteger b = trial % 2 == 0 ? ragged(255) : withLargestLimbs();
+            BigInteger a = trial % 2 == 0 ? ragged(255) : withLargestLimbs(field.limbs());
+            BigInteger b = trial % 2 == 0 ? ragged(255) : withLargestLimbs(field.limbs());
             field.setAll(0, a);
             field.setAll(1, b);
             field.multiply(0, 0, one);
@@ -60,8 +67,8 @@ class ArithmeticTest {
     private void assertHolds(Field field, int register, BigInteger unreduced) {
         BigInteger value = unreduced.mod(Field.PRIME);
         int lane = random.nextInt(Field.LANES);
-        BigInteger sum = IntStream.range(0, Field.LIMBS)
-                .mapToObj(limb -> new BigDecimal(field.limb(register, lane, limb)).toBigIntegerExact())
+        BigInteger sum = IntStream.range(0, field.limbs())
+                .mapToObj(limb -> BigInteger.valueOf(field.limb(register, lane, limb)).shiftLeft(Field.weightOf(limb, field.limbs())))
                 .reduce(ZERO, BigInteger::add);
         assertThat(sum.mod(Field.PRIME)).isEqualTo(value);
         assertThat(field.isOdd(register, lane)).isEqualTo(value.testBit(0));
@@ -91,7 +98,7 @@ class ArithmeticTest {
     /** A point off the curve nearly always fails the equation too, so verdicts alone would not show this test missing. */
     @Test
     void onlyPointsOnTheCurveAreTaken() {
-        var equations = new Equations();
+        var equations = new Equations(arithmetic);
         SignedMessage good = Signed.good(1).getFirst();
         for (int trial = 0; trial < 400; trial++) {
             BigInteger y = ragged(255);
@@ -136,12 +143,12 @@ class ArithmeticTest {
                 }
             }
         }
-        var equations = new Equations();
+        var equations = new Equations(arithmetic);
 
         assertThat(equations.holdEach(cases)).contains(true, false).isEqualTo(Ed25519Verifier.ONE_BY_ONE.verify(cases));
         assertThat(cases)
                 .allMatch(
-                        signed -> new Equations(List.of(signed.key())).holdEach(List.of(signed))[0] == signed.holds());
+                        signed -> new Equations(arithmetic, List.of(signed.key())).holdEach(List.of(signed))[0] == signed.holds());
         assertThat(cases).allMatch(signed -> equations.holdTogether(List.of(signed)) == signed.holds());
     }
 
@@ -159,12 +166,12 @@ class ArithmeticTest {
         return new BigInteger(digits.toString(), 2);
     }
 
-    private BigInteger withLargestLimbs() {
+    private BigInteger withLargestLimbs(int limbs) {
         BigInteger value = ZERO;
         int signs = random.nextBoolean() ? random.nextInt() : -random.nextInt(2);
-        for (int limb = 0; limb < Field.LIMBS; limb++) {
-            BigInteger magnitude = ONE.shiftLeft(Field.weightOf(limb + 1) - 1)
-                    .subtract(BigInteger.valueOf(1L + random.nextInt(64)).shiftLeft(Field.weightOf(limb)));
+        for (int limb = 0; limb < limbs; limb++) {
+            BigInteger magnitude = ONE.shiftLeft(Field.weightOf(limb + 1, limbs) - 1)
+                    .subtract(BigInteger.valueOf(1L + random.nextInt(64)).shiftLeft(Field.weightOf(limb, limbs)));
             value = Curve.has(signs, limb) ? value.subtract(magnitude) : value.add(magnitude);
         }
         return value.mod(Field.PRIME);

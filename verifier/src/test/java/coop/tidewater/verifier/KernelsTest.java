@@ -1,90 +1,94 @@
 package coop.tidewater.verifier;
 
-import static coop.tidewater.verifier.Field.LIMBS;
 import static coop.tidewater.verifier.Field.MAX_LOOSENESS;
+import static coop.tidewater.verifier.Polynomial.power;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Proves that no double rounds, for any input: the generated kernels are run on {@link LimbBound}s, and the formulas on loosenesses. */
+/**
+ * Proves the arithmetic right for every input. The generated kernels are run on polynomials, in which each limb and each rounding is an
+ * unknown, and the curve's formulas on loosenesses.
+ */
 class KernelsTest {
-    private static final double TIGHT = 1.02;
+    private static final BigDecimal TIGHT = new BigDecimal("1.001");
 
-    /** What is assumed of a factor. The shelf may add a few units to a limb. */
-    private static final double TIGHT_OR_FETCHED = 1.021;
+    /** Times this, every coefficient is an integer. It is a power of two, and so has an inverse in the field. */
+    private static final BigDecimal DENOMINATOR = power(600);
 
-    private static final int MAX_SHELVED_LOOSENESS = 2;
-    private static final int OUT = 0, A = LIMBS, B = 2 * LIMBS;
-
-    private static Class<?> kernels;
-
-    private final double[] bounds = new double[3 * LIMBS];
+    private static final int OUT = 0, A = 1, B = 2, DIFFERENCE = 3;
+    private static final Map<Arithmetic, Class<?>> KERNELS = new EnumMap<>(Arithmetic.class);
 
     @BeforeAll
-    static void compileTheKernelsForBounds(@TempDir Path folder) throws Exception {
+    static void compileTheKernelsForPolynomials(@TempDir Path folder) throws Exception {
         assertThat(VectorModule.load()).isTrue();
-        String source = Files.readString(
-                        Path.of("target/generated-sources/kernels/coop/tidewater/verifier/Kernels.java"))
-                .replace("jdk.incubator.vector", LimbBound.class.getPackageName())
-                .replace("DoubleVector", "LimbBound")
-                .replace("Kernels", "KernelsOnBounds");
-        Path file = Files.writeString(folder.resolve("KernelsOnBounds.java"), source);
-        assertThat(ToolProvider.getSystemJavaCompiler()
-                        .run(
-                                null,
-                                null,
-                                null,
-                                "-proc:none",
-                                "-cp",
-                                "target/test-classes",
-                                "-d",
-                                folder.toString(),
-                                file.toString()))
-                .isZero();
-        try (var loader = new URLClassLoader(new URL[] {folder.toUri().toURL()}, LimbBound.class.getClassLoader())) {
-            kernels = loader.loadClass("coop.tidewater.verifier.KernelsOnBounds");
+        KERNELS.put(Arithmetic.LONGS, compile("LongKernels", folder));
+        KERNELS.put(Arithmetic.DOUBLES, compile("DoubleKernels", folder));
+    }
+
+    private static Class<?> compile(String name, Path folder) throws Exception {
+        String source = Files.readString(Path.of("target/generated-sources/kernels/coop/tidewater/verifier", name + ".java"))
+                .replace("import jdk.incubator.vector.*;", "")
+                .replaceAll("(?s)static void fetchEight.*", "}") // It only moves limbs.
+                .replaceAll("VectorSpecies<\\w+>", "String")
+                .replaceAll("(Long|Double)Vector", "Any$1")
+                .replace("VectorOperators", "AnyLong.Operator")
+                .replaceAll("(long|double)\\[] m", "Object[] m")
+                .replace(name, "Any" + name);
+        Path file = Files.writeString(folder.resolve("Any" + name + ".java"), source);
+        String[] options = {"-proc:none", "-cp", "target/test-classes", "-d", folder.toString(), file.toString()};
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, options)).isZero();
+        try (var loader = new URLClassLoader(new URL[] {folder.toUri().toURL()}, AnyLong.class.getClassLoader())) {
+            return loader.loadClass("coop.tidewater.verifier.Any" + name);
         }
     }
 
-    @Test
-    void everyProductWithinTheLimitIsExactAndTight() throws Exception {
+    @ParameterizedTest
+    @EnumSource
+    void everyProductWithinTheLimitIsRightAndTight(Arithmetic arithmetic) throws Exception {
         for (int looseness = 1; looseness <= MAX_LOOSENESS; looseness++) {
-            assume(looseness, MAX_LOOSENESS / looseness);
-            run("multiply", OUT, A, B);
-            assertWithin(TIGHT);
+            new Registers(arithmetic, looseness, MAX_LOOSENESS / looseness).proveProduct();
         }
-        assume((int) Math.sqrt(MAX_LOOSENESS), 0);
-        run("square", OUT, A);
-        assertWithin(TIGHT);
+        new Registers(arithmetic, (int) Math.sqrt(MAX_LOOSENESS), 0).proveSquare();
     }
 
-    @Test
-    void oneALittleBeyondItCouldRound() {
-        assume(4, 4);
-
-        assertThatThrownBy(() -> run("multiply", OUT, A, B)).rootCause().hasMessageContaining("a multiple of 2^");
-        assertThatThrownBy(() -> run("square", OUT, A)).rootCause().hasMessageContaining("a multiple of 2^");
+    @ParameterizedTest
+    @EnumSource
+    void oneBeyondItCouldBeWrong(Arithmetic arithmetic) {
+        assertThatThrownBy(new Registers(arithmetic, 5, 5)::proveProduct).hasStackTraceContaining("AssertionError");
+        assertThatThrownBy(new Registers(arithmetic, 5, 0)::proveSquare).hasStackTraceContaining("AssertionError");
     }
 
-    @Test
-    void twoLimbsFitInADoubleAndComeBackHardlyLarger() throws Exception {
-        for (int limb = 0; limb < LIMBS; limb += 2) {
-            bounds[limb] = MAX_SHELVED_LOOSENESS * TIGHT * (halfRangeOf(limb) + halfRangeOf(limb + 1));
-        }
-        run("unpair", OUT);
+    @ParameterizedTest
+    @EnumSource
+    void sumsAndDifferencesAreExact(Arithmetic arithmetic) throws Exception {
+        var registers = new Registers(arithmetic, MAX_LOOSENESS, MAX_LOOSENESS);
+        Polynomial sum = registers.valueOf(A).plus(registers.valueOf(B));
+        Polynomial difference = registers.valueOf(A).minus(registers.valueOf(B));
 
-        assertWithin(MAX_SHELVED_LOOSENESS * TIGHT + (TIGHT_OR_FETCHED - TIGHT));
+        registers.run("add", OUT, A, B);
+        registers.assertHolds(OUT, sum, 2 * MAX_LOOSENESS);
+        registers.run("subtract", OUT, A, B);
+        registers.assertHolds(OUT, difference, 2 * MAX_LOOSENESS);
+        registers.run("sumAndDifference", OUT, DIFFERENCE, A, B);
+        registers.assertHolds(OUT, sum, 2 * MAX_LOOSENESS);
+        registers.assertHolds(DIFFERENCE, difference, 2 * MAX_LOOSENESS);
     }
 
     /** No step of a formula depends on the data, so to run each is to try all. */
@@ -98,116 +102,78 @@ class KernelsTest {
         assertThat(equations.holdEach(Signed.good(2))).containsOnly(true);
 
         assertThat(field.loosestProduct).isEqualTo(MAX_LOOSENESS);
-        assertThat(field.loosestShelved).isEqualTo(MAX_SHELVED_LOOSENESS);
     }
 
-    private static double halfRangeOf(int limb) {
-        return Math.scalb(0.5, Field.weightOf(limb + 1));
-    }
+    /** A and B hold any elements of the given loosenesses. */
+    private static final class Registers {
+        private final Arithmetic arithmetic;
+        private final int limbs;
+        private final Object[] memory;
 
-    private void assume(int loosenessOfA, int loosenessOfB) {
-        for (int limb = 0; limb < LIMBS; limb++) {
-            bounds[A + limb] = loosenessOfA * TIGHT_OR_FETCHED * halfRangeOf(limb);
-            bounds[B + limb] = loosenessOfB * TIGHT_OR_FETCHED * halfRangeOf(limb);
-        }
-    }
-
-    private void assertWithin(double halfRanges) {
-        for (int limb = 0; limb < LIMBS; limb++) {
-            assertThat(bounds[OUT + limb] / halfRangeOf(limb)).isBetween(1.0, halfRanges);
-        }
-    }
-
-    private void run(String kernel, Object... registers) throws ReflectiveOperationException {
-        var method = Arrays.stream(kernels.getDeclaredMethods())
-                .filter(found -> found.getName().equals(kernel))
-                .findAny()
-                .orElseThrow();
-        method.setAccessible(true);
-        method.invoke(
-                null,
-                Stream.concat(Stream.of((Object) bounds), Arrays.stream(registers))
-                        .toArray());
-    }
-
-    private static final class WatchedField extends Field {
-        private final int[] registers = new int[REGISTERS];
-        private final int[] shelf = new int[Equations.placesFor(1)];
-        int loosestProduct;
-        int loosestShelved;
-
-        WatchedField() {
-            super(Equations.placesFor(1));
+        Registers(Arithmetic arithmetic, int loosenessOfA, int loosenessOfB) {
+            this.arithmetic = arithmetic;
+            this.limbs = arithmetic == Arithmetic.LONGS ? LongField.LIMBS : DoubleField.LIMBS;
+            this.memory = new Object[(DIFFERENCE + 1) * limbs];
+            for (int limb = 0; limb < limbs; limb++) {
+                memory[A * limbs + limb] = anyLimb(limb, loosenessOfA);
+                memory[B * limbs + limb] = anyLimb(limb, loosenessOfB);
+            }
         }
 
-        private void noteProduct(int out, int a, int b) {
-            loosestProduct = Math.max(loosestProduct, registers[a] * registers[b]);
-            registers[out] = 1;
+        private BigDecimal boundOf(int limb, int looseness) {
+            return power(Field.weightOf(limb + 1, limbs) - 1).multiply(TIGHT).multiply(BigDecimal.valueOf(looseness));
         }
 
-        @Override
-        void multiply(int out, int a, int b) {
-            noteProduct(out, a, b);
-            super.multiply(out, a, b);
+        private Object anyLimb(int limb, int looseness) {
+            Polynomial weighted = Polynomial.unknown(boundOf(limb, looseness));
+            return arithmetic == Arithmetic.LONGS
+                    ? new AnyLong(weighted.times(power(-Field.weightOf(limb, limbs))))
+                    : new AnyDouble(weighted, Field.weightOf(limb, limbs));
         }
 
-        @Override
-        void square(int out, int a) {
-            noteProduct(out, a, a);
-            super.square(out, a);
+        private Polynomial weighted(int register, int limb) {
+            if (memory[register * limbs + limb] instanceof AnyDouble any) {
+                assertThat(any.unit()).isGreaterThanOrEqualTo(Field.weightOf(limb, limbs));
+                return any.value();
+            }
+            return ((AnyLong) memory[register * limbs + limb]).value().times(power(Field.weightOf(limb, limbs)));
         }
 
-        @Override
-        void add(int out, int a, int b) {
-            registers[out] = registers[a] + registers[b];
-            super.add(out, a, b);
+        Polynomial valueOf(int register) {
+            Polynomial sum = Polynomial.of(BigDecimal.ZERO);
+            for (int limb = 0; limb < limbs; limb++) {
+                sum = sum.plus(weighted(register, limb));
+            }
+            return sum;
         }
 
-        @Override
-        void subtract(int out, int a, int b) {
-            registers[out] = registers[a] + registers[b];
-            super.subtract(out, a, b);
+        void proveProduct() throws ReflectiveOperationException {
+            run("multiply", OUT, A, B);
+            assertHolds(OUT, valueOf(A).times(valueOf(B)), 1);
         }
 
-        @Override
-        void sumAndDifference(int sum, int difference, int a, int b) {
-            registers[sum] = registers[a] + registers[b];
-            registers[difference] = registers[sum];
-            super.sumAndDifference(sum, difference, a, b);
+        void proveSquare() throws ReflectiveOperationException {
+            run("square", OUT, A);
+            assertHolds(OUT, valueOf(A).times(valueOf(A)), 1);
         }
 
-        @Override
-        void set(int register, int lane, long[] words) {
-            registers[register] = 2;
-            super.set(register, lane, words);
+        /** If the prime divides every coefficient of the error, it divides the error whatever the unknowns are. */
+        void assertHolds(int register, Polynomial expected, int looseness) {
+            for (int limb = 0; limb < limbs; limb++) {
+                assertThat(weighted(register, limb).most()).isLessThanOrEqualTo(boundOf(limb, looseness));
+            }
+            assertThat(valueOf(register).minus(expected).times(DENOMINATOR).terms().values())
+                    .allMatch(coefficient -> coefficient.toBigIntegerExact().mod(Field.PRIME).equals(BigInteger.ZERO));
         }
 
-        @Override
-        boolean isZero(int register, int lane) {
-            assertThat(registers[register]).isOne();
-            return super.isZero(register, lane);
-        }
-
-        @Override
-        boolean isOdd(int register, int lane) {
-            assertThat(registers[register]).isOne();
-            return super.isOdd(register, lane);
-        }
-
-        @Override
-        void shelve(int place, int register, int lane) {
-            shelf[place] = Math.max(shelf[place], registers[register]);
-            loosestShelved = Math.max(loosestShelved, registers[register]);
-            super.shelve(place, register, lane);
-        }
-
-        @Override
-        void fetch(int register, int[] places, int from, int flip) {
-            registers[register] = IntStream.range(from, from + LANES)
-                    .map(lane -> shelf[places[lane] ^ flip])
-                    .max()
+        void run(String kernel, int... registers) throws ReflectiveOperationException {
+            var method = Arrays.stream(KERNELS.get(arithmetic).getDeclaredMethods())
+                    .filter(found -> found.getName().equals(kernel))
+                    .findAny()
                     .orElseThrow();
-            super.fetch(register, places, from, flip);
+            method.setAccessible(true);
+            Stream<Object> offsets = Arrays.stream(registers).mapToObj(register -> register * limbs);
+            method.invoke(null, Stream.concat(Stream.of((Object) memory), offsets).toArray());
         }
     }
 }

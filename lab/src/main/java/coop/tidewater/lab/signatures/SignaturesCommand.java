@@ -1,9 +1,12 @@
 package coop.tidewater.lab.signatures;
 
+import coop.tidewater.verifier.Arithmetic;
 import coop.tidewater.verifier.Equations;
 import coop.tidewater.verifier.VectorModule;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,6 +30,9 @@ public final class SignaturesCommand implements Runnable {
     @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
     private long seed = 1;
 
+    @Option(names = "--arithmetic", description = "${COMPLETION-CANDIDATES}. Default: each that a node might choose here.")
+    private List<Arithmetic> arithmetics = new ArrayList<>();
+
     @Option(names = "--time", description = "Compare their times, not their verdicts.")
     private boolean isTimed;
 
@@ -43,22 +49,23 @@ public final class SignaturesCommand implements Runnable {
         if (isTimed) {
             VerifierTimes.print(seed, out);
         } else {
-            compare(out);
+            (arithmetics.isEmpty() ? Arithmetic.ofThisMachine() : arithmetics).forEach(kind -> compare(kind, out));
         }
         out.flush();
     }
 
-    private void compare(PrintWriter out) {
+    private void compare(Arithmetic arithmetic, PrintWriter out) {
         var counts = new EnumMap<SignatureSpecimens.Kind, Long>(SignatureSpecimens.Kind.class);
         LongStream.range(0, Math.ceilDiv(count, PER_TASK))
                 .parallel()
-                .mapToObj(task -> new VerdictComparison((seed << Integer.SIZE) + task)
+                .mapToObj(task -> new VerdictComparison(arithmetic, (seed << Integer.SIZE) + task)
                         .run(Math.min(count - task * PER_TASK, PER_TASK)))
                 .toList()
                 .forEach(part -> part.forEach((kind, more) -> counts.merge(kind, more, Long::sum)));
         out.printf(
-                "On %d lanes, all %,d verdicts are the library's: %s%n",
+                "On %d lanes of %s, all %,d verdicts are the library's: %s%n",
                 Equations.lanes(),
+arithmetic,
                 counts.values().stream().mapToLong(Long::longValue).sum(),
                 counts);
     }

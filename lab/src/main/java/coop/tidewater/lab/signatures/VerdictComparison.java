@@ -2,6 +2,7 @@ package coop.tidewater.lab.signatures;
 
 import coop.tidewater.lab.signatures.SignatureSpecimens.Kind;
 import coop.tidewater.protocol.crypto.SignedMessage;
+import coop.tidewater.verifier.Arithmetic;
 import coop.tidewater.verifier.Equations;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,12 +16,15 @@ final class VerdictComparison {
     private static final int ODD_ONE_IN = 8;
     private static final int MAX_COMPANIONS = 24;
 
-    private final Equations equations = new Equations();
+    private final Arithmetic arithmetic;
+    private final Equations equations;
     private final SplittableRandom random;
     private final SignatureSpecimens specimens;
     private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
 
-    VerdictComparison(long seed) {
+    VerdictComparison(Arithmetic arithmetic, long seed) {
+        this.arithmetic = arithmetic;
+        this.equations = new Equations(arithmetic);
         this.random = new SplittableRandom(seed);
         this.specimens = new SignatureSpecimens(random);
     }
@@ -57,7 +61,7 @@ final class VerdictComparison {
         }
         boolean[] verdicts = equations.holdEach(all);
         boolean[] byKnownKeys =
-                new Equations(all.stream().map(SignedMessage::key).toList().reversed()).holdEach(all);
+                new Equations(arithmetic, all.stream().map(SignedMessage::key).toList().reversed()).holdEach(all);
         for (int index = 0; index < verdicts.length; index++) {
             require(verdicts[index] == expected.get(index), "a lane", List.of(all.get(index)));
             require(byKnownKeys[index] == expected.get(index), "a known key's lane", List.of(all.get(index)));

@@ -3,20 +3,22 @@ package coop.tidewater.lab.signatures;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.verifier.Arithmetic;
 import coop.tidewater.verifier.VectorModule;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class VerdictComparisonTest {
-    @Test
-    void bothEquationsGiveTheLibrarysVerdictsOnEveryKindOfSignature() {
+    @ParameterizedTest
+    @EnumSource
+    void bothEquationsGiveTheLibrarysVerdictsOnEveryKindOfSignature(Arithmetic arithmetic) {
         assertThat(VectorModule.load()).isTrue();
 
-        assertThat(new VerdictComparison(1).run(15_000))
+        assertThat(new VerdictComparison(arithmetic, 1).run(15_000))
                 .containsOnlyKeys(SignatureSpecimens.Kind.values())
                 .allSatisfy((_, count) -> assertThat(count).isGreaterThan(100));
     }
