@@ -25,6 +25,8 @@ import coop.tidewater.node.runtime.ReplicaHost;
 import coop.tidewater.node.runtime.ReplicaLoop;
 import coop.tidewater.node.runtime.Threads;
 import coop.tidewater.node.runtime.Watchdog;
+import coop.tidewater.node.signatures.ActionVerifier;
+import coop.tidewater.node.signatures.GoodActions;
 import coop.tidewater.node.signatures.KeySigner;
 import coop.tidewater.node.signatures.SignaturePool;
 import coop.tidewater.node.signatures.SpotChecker;
@@ -78,6 +80,7 @@ public final class Node implements AutoCloseable {
     private final Clock clock;
     private final Connections connections;
     private final ReplicaLoop loop;
+    private final GoodActions goodActions = new GoodActions();
     private final Host host;
     private final CompletableFuture<HistoryKeeper> keeper = new CompletableFuture<>();
     private final CompletableFuture<EventRef> forged = new CompletableFuture<>();
@@ -102,7 +105,8 @@ public final class Node implements AutoCloseable {
         this.clock = tap.clock(platform.clock());
         this.connections = platform.connect(this);
         this.loop = new ReplicaLoop(config.id(), threads, clock, tap, connections::wake);
-        this.host = tap.host(new ReplicaHost(platform, config.otherNodes(), loop, threads, connections::relay, keeper));
+        this.host = tap.host(
+                new ReplicaHost(platform, config.otherNodes(), loop, threads, connections::relay, keeper, goodActions));
     }
 
     /**
@@ -190,8 +194,7 @@ public final class Node implements AutoCloseable {
             threads.halt(reason);
         });
         var signatures = new SignaturePool(
-                network,
-                platform.newVerifier(),
+                new ActionVerifier(network, platform.newVerifier(), goodActions),
                 spotChecker,
                 threads.pool("signatures", 1),
                 threads.humblePool("signature-help", helpers),

@@ -5,6 +5,8 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.net.Mesh;
+import coop.tidewater.node.signatures.ActionVerifier;
+import coop.tidewater.node.signatures.GoodActions;
 import coop.tidewater.node.signatures.SignaturePool;
 import coop.tidewater.node.signatures.SpotChecker;
 import coop.tidewater.protocol.action.Action;
@@ -83,8 +85,7 @@ class PeerCostsBenchmark implements Mesh.Listener {
     });
     private final ExecutorService replica = Executors.newSingleThreadExecutor();
     private final SignaturePool signatures = new SignaturePool(
-            NETWORK,
-            new BatchVerifier(),
+            new ActionVerifier(NETWORK, new BatchVerifier(), new GoodActions(1)),
             new SpotChecker(NETWORK, 0, new SecureRandom(), (_, _) -> {}),
             checkers,
             checkers,

@@ -3,6 +3,8 @@ package coop.tidewater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.node.signatures.ActionVerifier;
+import coop.tidewater.node.signatures.GoodActions;
 import coop.tidewater.node.signatures.SignaturePool;
 import coop.tidewater.node.signatures.SpotChecker;
 import coop.tidewater.protocol.Genesis;
@@ -51,7 +53,12 @@ class SignaturePoolTest {
     private final SpotChecker spotChecker =
             new SpotChecker(NETWORK, ROSTER.seat(1).id(), new SplittableRandom(1), (_, reason) -> halts.add(reason));
     private final SignaturePool pool = new SignaturePool(
-            NETWORK, Ed25519Verifier.ONE_BY_ONE, spotChecker, turns::add, turns::add, THREADS - 1, _ -> {});
+            new ActionVerifier(NETWORK, Ed25519Verifier.ONE_BY_ONE, new GoodActions(1)),
+            spotChecker,
+            turns::add,
+            turns::add,
+            THREADS - 1,
+            _ -> {});
     private final List<Event> vouchedFor = new ArrayList<>();
 
     @Test
@@ -69,7 +76,12 @@ class SignaturePoolTest {
     void eventsShareABatchAndAForgeryInItCountsAgainstItsOwnEventOnly() {
         var sizes = new ArrayList<Integer>();
         var batching = new SignaturePool(
-                NETWORK, new WatchedVerifier(4, sizes), spotChecker, turns::add, turns::add, THREADS - 1, _ -> {});
+                new ActionVerifier(NETWORK, new WatchedVerifier(4, sizes), new GoodActions(1)),
+                spotChecker,
+                turns::add,
+                turns::add,
+                THREADS - 1,
+                _ -> {});
         List<Event> events = List.of(eventOf(0, NETWORK, 3), eventOf(2, Hash.ZERO, 2), eventOf(3, NETWORK, 20));
         events.forEach(event -> batching.check(event, COMMITTEE, event.creator(), () -> vouchedFor.add(event)));
 
@@ -104,8 +116,7 @@ class SignaturePoolTest {
             return 1;
         };
         var starved = new SignaturePool(
-                NETWORK,
-                Ed25519Verifier.ONE_BY_ONE,
+                new ActionVerifier(NETWORK, Ed25519Verifier.ONE_BY_ONE, new GoodActions(1)),
                 new SpotChecker(NETWORK, ROSTER.seat(1).id(), starving, (_, reason) -> halts.add(reason)),
                 turns::add,
                 turns::add,
@@ -206,7 +217,12 @@ class SignaturePoolTest {
     void beyondABoundItKeepsOnlyTheVerdictsAndDecodesAgain() {
         var decoded = new ArrayList<CheckedEvent>();
         var watched = new SignaturePool(
-                NETWORK, Ed25519Verifier.ONE_BY_ONE, spotChecker, turns::add, turns::add, 1, decoded::add);
+                new ActionVerifier(NETWORK, Ed25519Verifier.ONE_BY_ONE, new GoodActions(1)),
+                spotChecker,
+                turns::add,
+                turns::add,
+                1,
+                decoded::add);
         Item good =
                 Action.sign(NETWORK, 0, KEY, 1, new Operation.Transfer(1, 1)).toItem();
         Item forged =
@@ -241,8 +257,11 @@ class SignaturePoolTest {
     }
 
     private static Event eventOf(int creator, Hash signedFor, int actions) {
-        Action action = Action.sign(signedFor, 0, KEY, 1, new Operation.Transfer(1, 1));
-        return eventOf(new Slot(creator, 0, 0), Payload.of(Collections.nCopies(actions, action.toItem())));
+        List<Item> items = IntStream.rangeClosed(1, actions)
+                .mapToObj(number -> Action.sign(signedFor, creator, KEY, number, new Operation.Transfer(1, 1))
+                        .toItem())
+                .toList();
+        return eventOf(new Slot(creator, 0, 0), Payload.of(items));
     }
 
     private static Event eventOf(Slot slot, Payload payload) {

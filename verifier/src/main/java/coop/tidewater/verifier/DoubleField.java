@@ -6,8 +6,10 @@ import java.util.stream.IntStream;
 final class DoubleField extends Field {
     static final int LIMBS = 6;
 
-    private static final int[] WEIGHTS = IntStream.rangeClosed(0, LIMBS).map(limb -> weightOf(limb, LIMBS)).toArray();
-    private static final double[] UNITS = IntStream.of(WEIGHTS).mapToDouble(weight -> Math.scalb(1.0, weight)).toArray();
+    private static final int[] WEIGHTS =
+            IntStream.rangeClosed(0, LIMBS).map(limb -> weightOf(limb, LIMBS)).toArray();
+    private static final double[] UNITS =
+            IntStream.of(WEIGHTS).mapToDouble(weight -> Math.scalb(1.0, weight)).toArray();
     private static final int SHELF = at(REGISTERS);
 
     private final double[] memory;
@@ -33,7 +35,8 @@ final class DoubleField extends Field {
     @Override
     void set(int register, int lane, long[] words) {
         for (int limb = 0; limb < LIMBS; limb++) {
-            memory[at(register) + limb * LANES + lane] = (double) Scalars.bits(words, WEIGHTS[limb], WEIGHTS[limb + 1] - WEIGHTS[limb]) * UNITS[limb];
+            memory[at(register) + limb * LANES + lane] =
+                    (double) Scalars.bits(words, WEIGHTS[limb], WEIGHTS[limb + 1] - WEIGHTS[limb]) * UNITS[limb];
         }
     }
 

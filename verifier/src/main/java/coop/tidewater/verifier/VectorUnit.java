@@ -62,12 +62,13 @@ public class VectorUnit {
     }
 
     private String describe() {
-        return prices().map(found -> "signatures are checked in batches, on %d lanes of %s: %d ns each, and %d one by one"
-                        .formatted(
-                                found.lanes(),
-arithmetic.name().toLowerCase(Locale.ROOT),
-                                found.together(BatchVerifier.GOOD_SIZE) / BatchVerifier.GOOD_SIZE,
-                                found.libraryNanos()))
+        return prices().map(
+                        found -> "signatures are checked in batches, on %d lanes of %s: %d ns each, and %d one by one"
+                                .formatted(
+                                        found.lanes(),
+                                        arithmetic.name().toLowerCase(Locale.ROOT),
+                                        found.together(BatchVerifier.GOOD_SIZE) / BatchVerifier.GOOD_SIZE,
+                                        found.libraryNanos()))
                 .orElse(WITHOUT + "this machine's vectors are " + (hasBeenWrong ? "wrong" : "no quicker"));
     }
 

@@ -30,7 +30,8 @@ public record AnyDouble(Polynomial value, int unit) {
 
     public static AnyDouble broadcast(String species, double constant) {
         int zeros = Long.numberOfTrailingZeros(Double.doubleToLongBits(constant) | 1L << (PRECISION - 1));
-        return new AnyDouble(Polynomial.of(new BigDecimal(constant)), Math.getExponent(constant) - PRECISION + 1 + zeros);
+        return new AnyDouble(
+                Polynomial.of(new BigDecimal(constant)), Math.getExponent(constant) - PRECISION + 1 + zeros);
     }
 
     public static AnyDouble fromArray(String species, Object[] memory, int index) {

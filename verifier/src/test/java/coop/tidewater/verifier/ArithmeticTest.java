@@ -68,7 +68,8 @@ class ArithmeticTest {
         BigInteger value = unreduced.mod(Field.PRIME);
         int lane = random.nextInt(Field.LANES);
         BigInteger sum = IntStream.range(0, field.limbs())
-                .mapToObj(limb -> BigInteger.valueOf(field.limb(register, lane, limb)).shiftLeft(Field.weightOf(limb, field.limbs())))
+                .mapToObj(limb -> BigInteger.valueOf(field.limb(register, lane, limb))
+                        .shiftLeft(Field.weightOf(limb, field.limbs())))
                 .reduce(ZERO, BigInteger::add);
         assertThat(sum.mod(Field.PRIME)).isEqualTo(value);
         assertThat(field.isOdd(register, lane)).isEqualTo(value.testBit(0));
@@ -147,8 +148,8 @@ class ArithmeticTest {
 
         assertThat(equations.holdEach(cases)).contains(true, false).isEqualTo(Ed25519Verifier.ONE_BY_ONE.verify(cases));
         assertThat(cases)
-                .allMatch(
-                        signed -> new Equations(arithmetic, List.of(signed.key())).holdEach(List.of(signed))[0] == signed.holds());
+                .allMatch(signed -> new Equations(arithmetic, List.of(signed.key())).holdEach(List.of(signed))[0]
+                        == signed.holds());
         assertThat(cases).allMatch(signed -> equations.holdTogether(List.of(signed)) == signed.holds());
     }
 

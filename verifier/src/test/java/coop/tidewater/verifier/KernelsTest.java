@@ -43,7 +43,8 @@ class KernelsTest {
     }
 
     private static Class<?> compile(String name, Path folder) throws Exception {
-        String source = Files.readString(Path.of("target/generated-sources/kernels/coop/tidewater/verifier", name + ".java"))
+        String source = Files.readString(
+                        Path.of("target/generated-sources/kernels/coop/tidewater/verifier", name + ".java"))
                 .replace("import jdk.incubator.vector.*;", "")
                 .replaceAll("(?s)static void fetchEight.*", "}") // It only moves limbs.
                 .replaceAll("VectorSpecies<\\w+>", "String")
@@ -53,7 +54,8 @@ class KernelsTest {
                 .replace(name, "Any" + name);
         Path file = Files.writeString(folder.resolve("Any" + name + ".java"), source);
         String[] options = {"-proc:none", "-cp", "target/test-classes", "-d", folder.toString(), file.toString()};
-        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, options)).isZero();
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, options))
+                .isZero();
         try (var loader = new URLClassLoader(new URL[] {folder.toUri().toURL()}, AnyLong.class.getClassLoader())) {
             return loader.loadClass("coop.tidewater.verifier.Any" + name);
         }
@@ -71,8 +73,14 @@ class KernelsTest {
     @ParameterizedTest
     @EnumSource
     void oneBeyondItCouldBeWrong(Arithmetic arithmetic) {
-        assertThatThrownBy(new Registers(arithmetic, 5, 5)::proveProduct).hasStackTraceContaining("AssertionError");
-        assertThatThrownBy(new Registers(arithmetic, 5, 0)::proveSquare).hasStackTraceContaining("AssertionError");
+        assertThatThrownBy(new Registers(arithmetic, 5, 5)::proveProduct)
+                .satisfiesAnyOf(KernelsTest::isRefutation, thrown -> isRefutation(thrown.getCause()));
+        assertThatThrownBy(new Registers(arithmetic, 5, 0)::proveSquare)
+                .satisfiesAnyOf(KernelsTest::isRefutation, thrown -> isRefutation(thrown.getCause()));
+    }
+
+    private static void isRefutation(Throwable thrown) {
+        assertThat(thrown).isInstanceOf(AssertionError.class);
     }
 
     @ParameterizedTest
@@ -162,8 +170,13 @@ class KernelsTest {
             for (int limb = 0; limb < limbs; limb++) {
                 assertThat(weighted(register, limb).most()).isLessThanOrEqualTo(boundOf(limb, looseness));
             }
-            assertThat(valueOf(register).minus(expected).times(DENOMINATOR).terms().values())
-                    .allMatch(coefficient -> coefficient.toBigIntegerExact().mod(Field.PRIME).equals(BigInteger.ZERO));
+            assertThat(valueOf(register)
+                            .minus(expected)
+                            .times(DENOMINATOR)
+                            .terms()
+                            .values())
+                    .allMatch(coefficient ->
+                            coefficient.toBigIntegerExact().mod(Field.PRIME).equals(BigInteger.ZERO));
         }
 
         void run(String kernel, int... registers) throws ReflectiveOperationException {
@@ -173,7 +186,8 @@ class KernelsTest {
                     .orElseThrow();
             method.setAccessible(true);
             Stream<Object> offsets = Arrays.stream(registers).mapToObj(register -> register * limbs);
-            method.invoke(null, Stream.concat(Stream.of((Object) memory), offsets).toArray());
+            method.invoke(
+                    null, Stream.concat(Stream.of((Object) memory), offsets).toArray());
         }
     }
 }

@@ -30,7 +30,9 @@ public final class SignaturesCommand implements Runnable {
     @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
     private long seed = 1;
 
-    @Option(names = "--arithmetic", description = "${COMPLETION-CANDIDATES}. Default: each that a node might choose here.")
+    @Option(
+            names = "--arithmetic",
+            description = "${COMPLETION-CANDIDATES}. Default: each that a node might choose here.")
     private List<Arithmetic> arithmetics = new ArrayList<>();
 
     @Option(names = "--time", description = "Compare their times, not their verdicts.")
@@ -65,7 +67,7 @@ public final class SignaturesCommand implements Runnable {
         out.printf(
                 "On %d lanes of %s, all %,d verdicts are the library's: %s%n",
                 Equations.lanes(),
-arithmetic,
+                arithmetic,
                 counts.values().stream().mapToLong(Long::longValue).sum(),
                 counts);
     }

@@ -60,8 +60,10 @@ final class VerdictComparison {
             counts.merge(kind, (long) made.size(), Long::sum);
         }
         boolean[] verdicts = equations.holdEach(all);
-        boolean[] byKnownKeys =
-                new Equations(arithmetic, all.stream().map(SignedMessage::key).toList().reversed()).holdEach(all);
+        boolean[] byKnownKeys = new Equations(
+                        arithmetic,
+                        all.stream().map(SignedMessage::key).toList().reversed())
+                .holdEach(all);
         for (int index = 0; index < verdicts.length; index++) {
             require(verdicts[index] == expected.get(index), "a lane", List.of(all.get(index)));
             require(byKnownKeys[index] == expected.get(index), "a known key's lane", List.of(all.get(index)));

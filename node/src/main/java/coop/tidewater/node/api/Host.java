@@ -3,6 +3,7 @@ package coop.tidewater.node.api;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.archive.ArchivePasses;
+import coop.tidewater.node.signatures.GoodActions;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.event.Item;
@@ -28,6 +29,11 @@ public interface Host {
 
     default ArchivePasses archivePasses() {
         return ArchivePasses.NONE;
+    }
+
+    /** Those whose signatures it has checked, wherever they came from. */
+    default GoodActions goodActions() {
+        return new GoodActions(1);
     }
 
     default DoorClock clock() {

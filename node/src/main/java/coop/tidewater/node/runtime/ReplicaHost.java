@@ -7,6 +7,7 @@ import coop.tidewater.node.api.Host;
 import coop.tidewater.node.api.SeatHealth;
 import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.archive.ArchivePasses;
+import coop.tidewater.node.signatures.GoodActions;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.replica.host.AdmissionPolicy;
@@ -28,7 +29,8 @@ public record ReplicaHost(
         ReplicaLoop loop,
         Threads threads,
         BiConsumer<Integer, byte[]> links,
-        CompletableFuture<HistoryKeeper> history)
+        CompletableFuture<HistoryKeeper> history,
+        GoodActions goodActions)
         implements Host {
     @Override
     public NodeStatus status() {

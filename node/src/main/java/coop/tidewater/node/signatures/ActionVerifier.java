@@ -28,12 +28,13 @@ public record ActionVerifier(Hash network, Ed25519Verifier verifier, GoodActions
         memory.add(unknown, areSigned);
         // A post has the same id with its body and without.
         for (int index = 0, next = 0; index < verdicts.length; index++) {
-            verdicts[index] = (verdicts[index] || areSigned[next++]) && !actions.get(index).lacksItsBody();
+            verdicts[index] = (verdicts[index] || areSigned[next++])
+                    && !actions.get(index).lacksItsBody();
         }
         return verdicts;
     }
 
-    int goodBatchSize() {
+    public int goodBatchSize() {
         return verifier.goodBatchSize();
     }
 }

@@ -3,8 +3,6 @@ package coop.tidewater.node.signatures;
 import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.node.runtime.RoundOf;
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.crypto.Ed25519Verifier;
-import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Item;
@@ -58,8 +56,7 @@ public final class SignaturePool {
 
     private static final Comparator<EventCheck> BY_RANK = Comparator.comparingLong(check -> check.rank);
 
-    private final Hash network;
-    private final Ed25519Verifier verifier;
+    private final ActionVerifier verifier;
     private final SpotChecker spotChecker;
     private final Crew prompt;
     private final Crew humble;
@@ -90,15 +87,13 @@ public final class SignaturePool {
      * @param humbleThreads help with a backlog, which liars can cause
      */
     public SignaturePool(
-            Hash network,
-            Ed25519Verifier verifier,
+            ActionVerifier verifier,
             SpotChecker spotChecker,
             Executor promptThread,
             Executor humbleThreads,
             int humbleCount,
             Consumer<CheckedEvent> whenChecked) {
         this.whenChecked = whenChecked;
-        this.network = network;
         this.verifier = verifier;
         this.spotChecker = spotChecker;
         this.prompt = new Crew(promptThread, new Semaphore(1));
@@ -280,7 +275,7 @@ public final class SignaturePool {
                 owners.add(attempt);
             }
         }
-        boolean[] verdicts = Action.verifyAll(actions, network, verifier);
+        boolean[] verdicts = verifier.verifyAll(actions);
         for (int index = 0; index < verdicts.length; index++) {
             owners.get(index).judge(verdicts[index]);
         }
@@ -351,7 +346,7 @@ public final class SignaturePool {
                     // It is left out.
                 }
             }
-            boolean[] verdicts = Action.verifyAll(actions, network, verifier);
+            boolean[] verdicts = verifier.verifyAll(actions);
             wellSigned.accept(IntStream.range(0, verdicts.length)
                     .filter(index -> verdicts[index] && mayCarry.test(actions.get(index)))
                     .mapToObj(readable::get)

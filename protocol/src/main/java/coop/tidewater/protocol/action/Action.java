@@ -205,15 +205,6 @@ public final class Action implements Transaction {
         return verdicts;
     }
 
-    /** For each, whether it {@link #verifies}. */
-    public static boolean[] verifyAll(List<Action> actions, Hash network, Ed25519Verifier verifier) {
-        boolean[] verdicts = areSigned(actions, network, verifier);
-        for (int index = 0; index < verdicts.length; index++) {
-            verdicts[index] &= !actions.get(index).lacksItsBody();
-        }
-        return verdicts;
-    }
-
     /** Pulls these into the processor's cache, all at once. They were mostly read on another thread, some rounds ago. */
     public static void prefetch(List<Action> actions) {
         long sum = 0;

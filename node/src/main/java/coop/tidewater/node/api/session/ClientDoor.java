@@ -26,6 +26,7 @@ import coop.tidewater.node.api.request.Ticket;
 import coop.tidewater.node.api.submit.ActionValidator;
 import coop.tidewater.node.api.submit.PendingActions;
 import coop.tidewater.node.api.submit.PooledSignatures;
+import coop.tidewater.node.signatures.ActionVerifier;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.proof.Query;
@@ -133,8 +134,8 @@ public final class ClientDoor {
 
     /** Each has a slot for each request, and enough of them that a thread finds its next job without waiting for the I/O thread. */
     private Map<DoorPool, Lane.Destination> poolsOf(Workers workers, Ledger ledger, ArchiveRation ration) {
-        var signatures =
-                new PooledSignatures(workers.intake, ledger.genesis().hash(), workers.verifier, clock::nowNanos);
+        var verifier = new ActionVerifier(ledger.genesis().hash(), workers.verifier, host.goodActions());
+        var signatures = new PooledSignatures(thread, workers.intake, verifier);
         var validator = new ActionValidator(ledger, host, reads, desk, signatures);
         int actionTurnsAtOnce = 2 + workers.cores;
         var intake = new FairScheduler(thread, signatures, actionTurnsAtOnce * ACTIONS_PER_TURN);
@@ -144,11 +145,10 @@ public final class ClientDoor {
         var oldPosts = new FairScheduler(thread, workers.oldPosts, OLD_POST_THREADS).pausedBy(ration::restNanos);
         return Map.of(
                 DoorPool.INTAKE,
-                new Lane.Destination(
-                        intake,
-                        ACTIONS_PER_TURN,
-                        actionTurnsAtOnce,
-                        turn -> validator.serve(relay.take(turn, validator::isWellSigned))),
+                new Lane.Destination(intake, ACTIONS_PER_TURN, actionTurnsAtOnce, turn -> {
+                    signatures.noteRequests(turn.size());
+                    return validator.serve(relay.take(turn, validator::isWellSigned));
+                }),
                 DoorPool.READERS,
                 new Lane.Destination(readers, READS_PER_TURN, 1, unfined(this::read)),
                 DoorPool.DOWNLOADS,

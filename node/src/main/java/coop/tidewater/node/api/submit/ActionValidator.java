@@ -119,7 +119,7 @@ public final class ActionValidator {
     public boolean isWellSigned(Request request) {
         try {
             Action action = Action.of(((Request.Submit) request).action().bytes());
-            return action.isFor(network) && action.verifies(network);
+            return signatures.verifies(action);
         } catch (MalformedException notAnAction) {
             return false;
         }

@@ -1,71 +1,119 @@
 package coop.tidewater.node.api.submit;
 
+import coop.tidewater.node.api.fair.IoThread;
+import coop.tidewater.node.signatures.ActionVerifier;
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.crypto.Ed25519Verifier;
-import coop.tidewater.protocol.crypto.Hash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongSupplier;
 
 /**
- * Runs connections' turns, and checks the signatures of those that come together in one batch. It never waits for more: a batch is
- * checked as soon as no turn is left to begin.
+ * Runs connections' turns together, and checks their signatures in one batch: alone, each would cost five times as much. A turn waits
+ * only while those before it began less than {@link #MAX_GATHERING_NANOS} ago, so nothing waits on a quiet node.
  */
 public final class PooledSignatures implements Executor {
+    /** An action then waits for this node's next event, which among 300 nodes takes ten times as long on average. */
+    static final long MAX_GATHERING_NANOS = 5_000_000;
+
     /** @param nanos the turn's share of the time that its batch took */
     record Verdicts(boolean[] isGood, long nanos) {}
 
     private record Turn(List<Action> actions, CompletableFuture<Verdicts> verdicts) {}
 
+    private final IoThread loop;
     private final Executor threads;
-    private final Hash network;
-    private final Ed25519Verifier verifier;
-    private final LongSupplier nowNanos;
-    private final AtomicInteger notBegun = new AtomicInteger();
+    private final ActionVerifier verifier;
+
+    // The I/O thread's.
+    private final List<Runnable> gathered = new ArrayList<>();
+    private long begunNanos;
+    private long gatheringNanos;
+
     private final List<Turn> waiting = new ArrayList<>();
     private int waitingActions;
+
+    private final AtomicInteger requestsSinceBegun = new AtomicInteger();
     private volatile long cleanNanosEach = Long.MAX_VALUE;
 
-    public PooledSignatures(Executor threads, Hash network, Ed25519Verifier verifier, LongSupplier nowNanos) {
-        this.nowNanos = nowNanos;
+    public PooledSignatures(IoThread loop, Executor threads, ActionVerifier verifier) {
+        this.loop = loop;
         this.threads = threads;
-        this.network = network;
         this.verifier = verifier;
+        this.begunNanos = loop.clock().nowNanos();
     }
 
+    /** On the I/O thread. */
     @Override
     public void execute(Runnable turn) {
-        notBegun.incrementAndGet();
-        threads.execute(() -> {
-            notBegun.decrementAndGet();
-            try {
-                turn.run();
-            } finally {
-                checkAll(takeIfDue());
+        if (verifier.goodBatchSize() == 1) {
+            threads.execute(() -> run(List.of(turn)));
+            return;
+        }
+        gathered.add(turn);
+        if (gathered.size() == 1) {
+            loop.postAfter(
+                    Math.max(0, begunNanos + gatheringNanos - loop.clock().nowNanos()), this::begin);
+        }
+    }
+
+    private void begin() {
+        long nowNanos = loop.clock().nowNanos();
+        // As long as a good batch has lately taken to come, so that a busy node's slots are not left idle.
+        double nanosEach = (double) (nowNanos - begunNanos) / Math.max(1, requestsSinceBegun.getAndSet(0));
+        gatheringNanos = (long) Math.min(MAX_GATHERING_NANOS, nanosEach * verifier.goodBatchSize());
+        begunNanos = nowNanos;
+        List<Runnable> turns = List.copyOf(gathered);
+        gathered.clear();
+        threads.execute(() -> run(turns));
+    }
+
+    /** Once there is a good batch, or a turn has failed, the rest is left to whichever thread is free. */
+    private void run(List<Runnable> turns) {
+        int next = 0;
+        try {
+            do {
+                turns.get(next++).run();
+            } while (next < turns.size() && !hasAGoodBatch());
+        } finally {
+            List<Turn> due = takeWaiting();
+            List<Runnable> rest = turns.subList(next, turns.size());
+            if (!rest.isEmpty()) {
+                threads.execute(() -> run(rest));
             }
-        });
+            checkAll(due);
+        }
+    }
+
+    private synchronized boolean hasAGoodBatch() {
+        return waitingActions >= verifier.goodBatchSize();
+    }
+
+    private synchronized List<Turn> takeWaiting() {
+        List<Turn> due = List.copyOf(waiting);
+        waiting.clear();
+        waitingActions = 0;
+        return due;
+    }
+
+    /** Those of a turn, whether or not they come to be checked: a request that is refused takes a slot too. */
+    public void noteRequests(int count) {
+        requestsSinceBegun.addAndGet(count);
     }
 
     /** Only for a turn that this executor runs. */
     synchronized CompletableFuture<Verdicts> check(List<Action> actions) {
         var turn = new Turn(actions, new CompletableFuture<>());
         waiting.add(turn);
-        waitingActions += Math.max(1, actions.size());
+        waitingActions += actions.size();
         return turn.verdicts;
     }
 
-    private synchronized List<Turn> takeIfDue() {
-        if (notBegun.get() > 0 && waitingActions < verifier.goodBatchSize()) {
-            return List.of();
-        }
-        List<Turn> due = List.copyOf(waiting);
-        waiting.clear();
-        waitingActions = 0;
-        return due;
+    /** Without waiting for a batch. */
+    boolean verifies(Action action) {
+        return verifier.verifies(action);
     }
 
     /** A forgery slows its whole batch. Its sender is fined, and the others pay no more than in the last batch that had none. */
@@ -84,11 +132,11 @@ public final class PooledSignatures implements Executor {
     }
 
     private void checkAll(List<Turn> turns) {
-        long startNanos = nowNanos.getAsLong();
+        long startNanos = loop.clock().nowNanos();
         var actions = new ArrayList<Action>();
         turns.forEach(turn -> actions.addAll(turn.actions));
-        boolean[] isGood = Action.verifyAll(actions, network, verifier);
-        long nanosEach = priceOf(isGood, nowNanos.getAsLong() - startNanos);
+        boolean[] isGood = verifier.verifyAll(actions);
+        long nanosEach = priceOf(isGood, loop.clock().nowNanos() - startNanos);
         int first = 0;
         for (Turn turn : turns) {
             int count = turn.actions.size();
