@@ -10,15 +10,13 @@ It costs one small file for each sealing. The test is `ClosedSpacesTest.equalPos
 **Spaces' feeds carried other spaces' erasures.** A node that had dropped a post gave its erasure to all, since the erasure's own proof may be false where the rules had no need of it. It now checks that proof against the roots in its memory. The rules demand one for every post of a full page.
 So what is left is an erasure of a then new post, in a feed that is read long afterwards. The test is `SpaceFeedTest.aDroppedPostsErasureIsInNoOtherSpacesFeedUnlessItsProofIsFalse`. This was not run on separate processes.
 
-Both tests were seen to fail.
+Both tests were seen to fail. Version 4 also [mends](v4-cards-and-a-secret.md) what cards showed, and what former members could confirm.
 
 ## What stays
 
 | Leak | Why | Expected to fail |
 |---|---|---|
-| A card shows when its account changes | The state's root must change with a balance, and so must some hash in the card's proof. Only a tree of cards alone would move that hash away from the account, which [642](642-salts-cards-and-the-conversion.md) priced at 640 MB | `CardsTest` |
 | A roll's maker learns accounts' kinds | Whoever checks a tally must learn who could vote. Leaving treasuries on the roll, and refusing their ballots, would let a steward take up the waiting accounts after the roll is fixed | `PrivateDoorTest.aRollDoesNotTell…` |
-| Former members confirm a membership | Who leaves knows the space's salt, and her own action, which is all that the rule has. Every other secret in the state is some other member's | `PrivateDoorTest.aFormerMember…` |
 | A sealed payment confirms guesses at plain names | The payer and the ledger must both work the marks out. A salt in the action is in the receipt too, and the account's changes with each line, so any incoming payment would void the action | `SealedReferencesTest.aSealedPaymentConfirms…` |
 | Rows of version 1 confirm guesses | Their hashes are certified, and members hold them | None: no code of today makes one |
 | The answer to a guess takes no constant time | Not tried | None, since no test here is timed |

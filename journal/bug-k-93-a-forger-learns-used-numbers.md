@@ -6,4 +6,4 @@
 
 **A node that has skipped blocks (mended).** It said "its number is used, ask another" before it checked the signature. That answer is now screened like the others. The node cannot tell a stranger's key from one that has left the account, so while it fills in, it says "ask another" to every unknown key, whatever the number. The cost is that a client with a wrong key hears so only from the next node. `norDoesOneThatHasSkippedBlocks` was an expected failure. It was not tried on separate processes.
 
-**Salts from the move (open).** An account with no line since the move has a salt that a copy of version 1's state gives away. Not tried, and no test shows it.
+**Salts from the move ([mended in version 4](v4-cards-and-a-secret.md)).** An account with no line since the move had a salt that a copy of version 1's state gave away.

@@ -206,10 +206,20 @@ export class Client {
     return this.nodes.run(async (link, attempt) => {
       const seen = this.#seen;
       const minPosition = this.position;
-      const claims = await link.ask(
-        questions.map((question) => ({ kind: "read", question, minPosition })),
-        attempt,
-      );
+      const ask = (each: typeof questions) =>
+        link.ask(
+          each.map((question) => ({ kind: "read", question, minPosition })),
+          attempt,
+        );
+      const listed = questions.map((each) => (each.kind === "card" ? { ...each, kind: "listedCard" as const } : each));
+      const claims = await ((this.verifier.version ?? 0n) >= 4n
+        ? ask(listed)
+        : ask(questions).catch((error) => {
+            // A node that refuses the old proof of a card knows the new one, though this client has yet to hear of the upgrade.
+            if (error instanceof Setback && error.isDenial && questions.every(({ kind }) => kind === "card"))
+              return ask(listed);
+            throw error;
+          }));
       const readings = claims.map(({ reply, anchor }, index) => {
         prove(reply.kind === "value", "reply", "the reply does not answer the question");
         const reading = this.verifier.checkAnswer(asked[index] as Query<T>, reply.proof, anchor, minPosition);

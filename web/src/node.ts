@@ -70,7 +70,8 @@ export class NodeLink {
   }
 
   async #provedTime(signal: AbortSignal): Promise<bigint> {
-    const query = queries.card(0n);
+    // Any node proves to anybody that there is no such account.
+    const query = queries.card(1n << 40n);
     const [claim] = await this.#exchange([{ kind: "read", question: query.question, minPosition: 0n }], {
       signal,
       onTaken() {},

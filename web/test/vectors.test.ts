@@ -135,7 +135,7 @@ function queryOf(question: Query<Found>["question"]): Query<Found> {
   if (question.kind === "entry") return queries.entry(members, question.owner, decode(members.key, question.key));
   if (question.kind === "entries")
     return queries.entries(members, question.owner, decode(members.key, question.from), Number(question.limit));
-  return queries[question.kind](question.number);
+  return queries[question.kind === "listedCard" ? "card" : question.kind](question.number);
 }
 
 function summary(value: Found): string {

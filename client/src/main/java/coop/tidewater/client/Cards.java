@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.AccountCard;
@@ -32,6 +33,15 @@ public final class Cards {
                 .map(card -> card.accessAt(now.block().timeMillis()).keys())
                 .filter(keys -> keys.contains(next) && !keys.contains(old))
                 .isPresent();
+    }
+
+    /** The one that the newest known version takes. A {@link NodeClient} chooses it by itself. */
+    public static Query<AccountCard> queryFor(Verifier verifier, long account) {
+        return verifier.lineage()
+                        .filter(known -> known.newest().roster().version() > Version.THIRD)
+                        .isPresent()
+                ? new Query.OfListedCard(account)
+                : new Query.OfCard(account);
     }
 
     private static CompletableFuture<Reading<AccountCard>> read(

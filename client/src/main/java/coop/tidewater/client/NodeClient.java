@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * block there.
  */
 public final class NodeClient implements AutoCloseable {
+    /** Any node of any version proves to anybody that there is no such account. */
+    private static final long NOBODY = 1L << 40;
+
     private final Endpoint endpoint;
     private final Verifier verifier;
     private final Visit visit;
@@ -104,15 +107,27 @@ public final class NodeClient implements AutoCloseable {
     }
 
     public <T> CompletableFuture<Reading<T>> read(Query<T> query, long minPosition) {
-        return ask(new Request.Read(query, minPosition), response -> Checks.reading(query, minPosition, response));
+        return askFor(query, minPosition, response -> Checks.reading(query, minPosition, response));
     }
 
     /** The same as {@link #read}, for a caller that keeps the proof. */
     public CompletableFuture<Answer> answer(Query<?> query, long minPosition) {
-        return ask(new Request.Read(query, minPosition), response -> {
+        return askFor(query, minPosition, response -> {
             Checks.reading(query, minPosition, response);
             return ((Response.Value) response).answer();
         });
+    }
+
+    /** A node that refuses the old proof of a card knows the new one, though this client has yet to hear of the upgrade. */
+    private <T> CompletableFuture<T> askFor(Query<?> query, long minPosition, Function<Response, T> check) {
+        if (!(query instanceof Query.OfCard(long account))) {
+            return ask(new Request.Read(query, minPosition), check);
+        }
+        Query<?> first = Cards.queryFor(verifier, account);
+        return ask(new Request.Read(first, minPosition), check)
+                .exceptionallyCompose(failure -> LedgerException.isDenial(failure) && first instanceof Query.OfCard
+                        ? ask(new Request.Read(new Query.OfListedCard(account), minPosition), check)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Some consecutive blocks, or none if the node has none that high. The first block after the genesis is 1. */
@@ -216,7 +231,7 @@ public final class NodeClient implements AutoCloseable {
     private boolean triesAnotherPass(Call<?> call, Problem problem) {
         if (Visit.mayPassHaveExpired(call, problem) && !call.knowsTheTime()) {
             // This device's clock may be behind the ledger's.
-            var ofTheTime = new Call<>(new Request.Read(new Query.OfCard(0), 0), response -> response, () -> {});
+            var ofTheTime = new Call<>(new Request.Read(new Query.OfCard(NOBODY), 0), response -> response, () -> {});
             start(ofTheTime.knowingTheTime()).whenComplete((_, _) -> start(call.knowingTheTime()));
             return true;
         }

@@ -11,6 +11,7 @@ import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.history.Sealing;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.CardGroup;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
@@ -35,6 +36,7 @@ import coop.tidewater.protocol.tree.TreePage;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +59,7 @@ final class NaiveState implements Records {
     private final List<Version1Run> runList = List.of(Version1Run.MOVED);
     final List<Period> periodList = new ArrayList<>();
     final List<Sealing> sealingList = new ArrayList<>();
+    private final List<CardGroup> cardList = new ArrayList<>();
     final List<Post> postList = new ArrayList<>();
     final List<Erasures> erasureList = new ArrayList<>();
     final List<byte[]> bodies = new ArrayList<>();
@@ -87,6 +90,7 @@ final class NaiveState implements Records {
         readPages(ledger);
         copy(ledger, StateTable.PERIODS, periodList);
         copy(ledger, StateTable.SEALING, sealingList);
+        copy(ledger, StateTable.CARDS, cardList);
         governance = Town.read(ledger, new Query.OfGovernance()).orElseThrow();
         runningTime = ledger.books().state().certifiedSummary().runningTime();
     }
@@ -171,7 +175,8 @@ final class NaiveState implements Records {
                                 extent(runList),
                                 extent(erasureList),
                                 extent(periodList),
-                                extent(sealingList)),
+                                extent(sealingList),
+                                extent(groupsOfCards())),
                         governance.archives().released().volumes(),
                         runningTime.stalledMillis(),
                         numbering())
@@ -198,6 +203,24 @@ final class NaiveState implements Records {
     public void addStall(long millis) {
         runningTime = new RunningTime(runningTime.stalledMillis() + millis);
         accountList.replaceAll(account -> account.putOff(millis));
+    }
+
+    private List<CardGroup> groupsOfCards() {
+        return accountList.stream()
+                .map(runningTime::toStore)
+                .map(account -> {
+                    byte[] leaf = leafOf(account);
+                    byte[] card = Arrays.copyOf(leaf, leaf.length - Hash.BYTES);
+                    account.extended()
+                            .ifPresent(_ -> Arrays.fill(card, card.length - Hash.BYTES, card.length, (byte) 0));
+                    return card;
+                })
+                .gather(Gatherers.windowFixed(32))
+                .limit(cardList.size())
+                .map(cards -> new CardGroup(
+                        MerkleTree.of(cards.stream().map(Merkle::leafHash).toList())
+                                .root()))
+                .toList();
     }
 
     private static byte[] leafOf(Account account) {
@@ -230,6 +253,8 @@ final class NaiveState implements Records {
                 periodList,
                 StateTable.SEALING,
                 sealingList,
+                StateTable.CARDS,
+                cardList,
                 StateTable.SPACES,
                 spaceList,
                 StateTable.COOPS,

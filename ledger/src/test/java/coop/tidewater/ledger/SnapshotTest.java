@@ -577,7 +577,7 @@ class SnapshotTest {
         restoreHotState(open(store));
 
         assertThat(fetched.stream().filter(id -> id.kind() != PieceId.Kind.MANIFEST))
-                .hasSize(11)
+                .hasSize(12)
                 .doesNotHaveDuplicates();
     }
 

@@ -25,7 +25,10 @@ public final class Devices implements AutoCloseable {
     private final boolean signForVisits;
 
     /** @param keys the members', if each device is to sign for its visit */
+    private final Verifier verifier;
+
     public Devices(Verifier verifier, Optional<IntFunction<SigningKey>> keys, Traffic traffic, int sockets) {
+        this.verifier = verifier;
         int count = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
         threads = new MultiThreadIoEventLoopGroup(
                 count, new DefaultThreadFactory("device", true), NioIoHandler.newFactory());
@@ -34,6 +37,10 @@ public final class Devices implements AutoCloseable {
         pools = Stream.generate(() -> new DevicePool(threads.next(), tls, verifier, keys, traffic, sockets / count))
                 .limit(count)
                 .toList();
+    }
+
+    public Verifier verifier() {
+        return verifier;
     }
 
     public boolean signForVisits() {

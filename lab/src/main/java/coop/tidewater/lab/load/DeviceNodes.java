@@ -1,5 +1,6 @@
 package coop.tidewater.lab.load;
 
+import coop.tidewater.client.Cards;
 import coop.tidewater.client.verify.Checks;
 import coop.tidewater.lab.crowd.ClientKind;
 import coop.tidewater.lab.crowd.KeptConnections;
@@ -94,7 +95,7 @@ final class DeviceNodes implements NodeApi {
         // An admin's device may not read a member's account.
         Query<?> allowed =
                 devices.signForVisits() && query instanceof Query.OfAccount(long account) && account != reader
-                        ? new Query.OfCard(account)
+                        ? Cards.queryFor(devices.verifier(), account)
                         : query;
         shared.tell(
                 send(reader, node, new Request.Read(allowed, minPosition), Optional.empty(), listener),

@@ -8,7 +8,7 @@ import coop.tidewater.protocol.proof.Lineage;
 /** The versions under which a chain has run, up to some block: that block's own, and when each frozen one last made a block. */
 public record PastVersions(int newest, VersionEnds ends) {
     /** @param lineage as of that block */
-    static PastVersions upTo(BlockHeader block, Lineage lineage) {
+    public static PastVersions upTo(BlockHeader block, Lineage lineage) {
         var past = new PastVersions(versionOf(block, lineage), VersionEnds.NONE);
         for (var change : lineage.changes()) {
             BlockHeader last = change.lastBlock().header();

@@ -16,15 +16,15 @@ import coop.tidewater.protocol.state.Account;
 final class Upgrade {
     private Upgrade() {}
 
-    static void run(Records records, Trees trees, Meter meter, BlockContext block) {
+    static void run(Records records, Trees trees, Meter meter, StateSecret secret, BlockContext block) {
         var debts = new DebtsOfVersion3(records, trees, meter, block);
-        var members = new Memberships(records, trees, meter);
+        var members = new Memberships(records, trees, meter, secret);
         for (long place = 0; place < records.accounts().count(); place++) {
             long number = records.numbering().numberAt(place);
             Account account = records.accounts().peek(number);
             debts.convert(number, account);
             members.listOldInvitations(number, account.roles());
         }
-        new RollRules(records, trees, meter, block.timeMillis()).divideOldTrees();
+        new RollRules(records, trees, meter, members, block.timeMillis()).divideOldTrees();
     }
 }

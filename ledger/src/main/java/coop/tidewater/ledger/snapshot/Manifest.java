@@ -154,8 +154,13 @@ public final class Manifest {
                         ? Stream.generate(() -> Hash.decode(in))
                                 .limit(volumesInPieces(summary) / HotTable.PIECE_RECORDS)
                                 .toList()
-                        : in.list(Integer.MAX_VALUE, Hash::decode),
+                        : isLeftOut(hot, summary) ? List.of() : in.list(Integer.MAX_VALUE, Hash::decode),
                 List.of());
+    }
+
+    /** Peers that run an older release know no such table. */
+    private static boolean isLeftOut(HotTable hot, StateSummary summary) {
+        return hot.kind() == PieceId.Kind.CARDS && hot.extentIn(summary).count() == 0;
     }
 
     public byte[] bytes() {
@@ -164,7 +169,7 @@ public final class Manifest {
         pieceRoots.forEach((hot, roots) -> {
             if (hot.equals(HotTable.VOLUME_ROOTS)) {
                 roots.forEach(root -> root.encode(out));
-            } else {
+            } else if (!isLeftOut(hot, summary)) {
                 out.list(roots, Hash::encode);
             }
         });

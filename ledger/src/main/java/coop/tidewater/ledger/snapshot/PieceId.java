@@ -46,7 +46,8 @@ public record PieceId(
         /** The roots of 1,024 released volumes of posts. */
         VOLUME_ROOTS(Table.VOLUME_ROOTS),
         PERIODS(Table.PERIODS),
-        SEALING(Table.SEALING);
+        SEALING(Table.SEALING),
+        CARDS(Table.CARDS);
 
         /** The one whose records such a piece has. */
         final Optional<Table> table;

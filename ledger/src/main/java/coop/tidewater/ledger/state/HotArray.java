@@ -42,7 +42,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private static final int MIN_CHANGES_TO_SHARE_OUT = 1024;
     private static final int MAX_EXPECTED_CHANGES = 1 << 15;
 
-    private record Sealed(Run changes, long count) {}
+    private record Sealed(Run changes, long count, List<Long> changedCards) {}
 
     private final Table table;
     private final Function<Decoder, T> decode;
@@ -177,7 +177,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         ForkJoinTask<Hash> root = begin(changes, tree::apply);
         hashing = root;
         long sealedCount = count;
-        uncertified.add(new Sealed(changes, count));
+        uncertified.add(new Sealed(changes, count, open.changedCards()));
         stamps.advance();
         open = openBlock(open.size() + open.size() / 8);
         return () -> new StateSummary.Extent(sealedCount, root.join());
@@ -187,7 +187,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     void undoNewest() {
         awaitHashing();
         Run changes = uncertified.removeLast().changes;
-        count = uncertified.isEmpty() ? certifiedCount : uncertified.getLast().count;
+        count = sealedCount();
         OldRecords before = undoLogs.get(uncertified.size());
         for (int i = 0; i < changes.size() && changes.key(i) < count; i++) {
             cells.set(changes.key(i), before.find(changes.key(i)).orElseThrow());
@@ -218,6 +218,20 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
             records.add(number, out -> cells.appendTo(out, number));
         }
         return records.build();
+    }
+
+    long sealedCount() {
+        return uncertified.isEmpty() ? certifiedCount : uncertified.getLast().count;
+    }
+
+    /** Before the open block has set it. */
+    byte[] sealedBytes(long number) {
+        return cells.get(number);
+    }
+
+    /** The accounts that the newest sealed block has added, or whose card it may have changed. */
+    LongStream cardsChangedByNewest() {
+        return uncertified.getLast().changedCards.stream().mapToLong(Long::longValue);
     }
 
     Hash sealedLeaf(long number) {

@@ -2,11 +2,15 @@ package coop.tidewater.ledger.state;
 
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.ReadBack;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,7 @@ final class OpenRecords<T extends StateRecord> {
     private final ChangeStamps stamps;
     private final OldRecords old;
     private final Encoder encoded;
+    private final List<Long> changedCards = new ArrayList<>();
 
     // These go by a record's place in the undo log.
     private long[] numbers;
@@ -63,6 +68,10 @@ final class OpenRecords<T extends StateRecord> {
 
     OldRecords undoLog() {
         return old;
+    }
+
+    List<Long> changedCards() {
+        return changedCards;
     }
 
     int size() {
@@ -174,13 +183,17 @@ final class OpenRecords<T extends StateRecord> {
         record.encode(encoded);
         ReadBack.check(record, encoded, start, decode);
         int length = encoded.size() - start;
+        int sameBytes = 0;
         if (number < cells.size()) {
-            int sameBytes = stamps.note(number, newestBytesOf(place), new Decoder(encoded.buffer(), start, length));
+            sameBytes = stamps.note(number, newestBytesOf(place), new Decoder(encoded.buffer(), start, length));
             if (cells.disturbsKey(number, length, sameBytes)) {
                 old.keepKey(number, cells);
             }
         } else {
             stamps.grow(number + 1);
+        }
+        if (record instanceof Account && sameBytes < AccountCard.shownBytesIn(encoded.buffer(), start)) {
+            changedCards.add(number);
         }
         cells.set(number, encoded.buffer(), start, length);
         extents[place] = (long) start << Integer.SIZE | length;

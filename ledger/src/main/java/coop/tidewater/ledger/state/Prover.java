@@ -87,6 +87,7 @@ final class Prover {
     private Begun begin(Query<?> query) {
         return switch (query) {
             case Query.OfCard(long account) -> state.reading(() -> begun(proveCard(account)));
+            case Query.OfListedCard(long account) -> state.reading(() -> begun(proveListedCard(account)));
             case Query.OfAccess(long account) -> state.reading(() -> beginAccess(account));
             case Query.OfSpace(long space) -> state.reading(() -> begun(spaces.prove(space)));
             case Query.OfGovernance() ->
@@ -172,6 +173,12 @@ final class Prover {
             return runs.certified(number);
         });
         return passed;
+    }
+
+    private List<StateProof.Leaf> proveListedCard(long account) {
+        return state.certifiedSummary().listsCardOf(account)
+                ? state.cardGroups().prove(state.certifiedPlaceOf(account))
+                : proveCard(account);
     }
 
     private Begun beginAccess(long account) {

@@ -76,7 +76,15 @@ public final class RocksFolder {
         }
     }
 
-    static List<String> familyNames() {
+    /** Those that the store in that folder is to be opened with. */
+    static List<String> familyNames(Path folder) {
+        boolean hasCards = familiesIn(folder).contains(Table.CARDS.name());
+        return familyNames().stream()
+                .filter(name -> hasCards || !name.equals(Table.CARDS.name()))
+                .toList();
+    }
+
+    private static List<String> familyNames() {
         return Stream.concat(Stream.of("default"), Arrays.stream(Table.values()).map(Table::name))
                 .toList();
     }

@@ -29,7 +29,7 @@ class RocksFolderTest {
             assertThat(store.writeStalls()).isBetween(Duration.ZERO, Duration.ofMinutes(1));
         }
 
-        assertThat(RocksFolder.listAfterAFailure(folder)).isEqualTo(RocksFolder.familyNames());
+        assertThat(RocksFolder.listAfterAFailure(folder)).isEqualTo(RocksFolder.familyNames(folder));
     }
 
     /** Version 1's store is frozen, and has its own copy of the tracking of logs. */
@@ -46,6 +46,25 @@ class RocksFolderTest {
                             .isEqualTo(file.endsWith("RocksOptions.java"));
                 }
             }
+        }
+    }
+
+    @Test
+    void anOlderReleaseKnowsEveryTableUntilACardIsWritten(@TempDir Path folder) {
+        try (RocksStore store = RocksStore.open(folder)) {
+            store.write(List.of(new Run.Builder(Table.CARDS).build()));
+            store.clear(Table.CARDS);
+            assertThat(store.get(Table.CARDS, 0)).isEmpty();
+        }
+        assertThat(RocksFolder.familiesIn(folder)).doesNotContain(Table.CARDS.name());
+
+        try (RocksStore store = RocksStore.open(folder)) {
+            store.write(List.of(Run.of(Table.CARDS, 0, new byte[] {7})));
+        }
+
+        try (RocksStore store = RocksStore.open(folder)) {
+            assertThat(store.get(Table.CARDS, 0)).contains(new byte[] {7});
+            assertThat(store.get(Table.FORMAT_2, 0)).isEmpty();
         }
     }
 }

@@ -18,6 +18,7 @@ import coop.tidewater.node.api.privacy.Audience;
 import coop.tidewater.node.api.privacy.Permissions;
 import coop.tidewater.node.api.privacy.Privacy;
 import coop.tidewater.node.api.read.Reads;
+import coop.tidewater.node.api.request.Terms;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
@@ -29,9 +30,12 @@ import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.api.Pass;
+import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.poll.Bylaws;
 import coop.tidewater.protocol.poll.PollKey;
@@ -177,9 +181,6 @@ class PrivateDoorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-k-92: who leaves knows the salt, and what it is stirred with",
-            withExceptions = AssertionError.class)
     void aFormerMemberCannotWorkOutASpacesSalt() {
         done(ANN, new Operation.CreateClosedSpace("board", false));
         done(ANN, new Operation.Invite(1, BEN));
@@ -608,6 +609,30 @@ class PrivateDoorTest {
                     "GET /v1/accounts/0 HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer " + named.token() + "\r\n\r\n");
             assertThat(phone.status()).isEqualTo(200);
         }
+    }
+
+    @Test
+    void aCardsOldProofIsOnlyForThoseWhoMayReadItsAccount() {
+        done(ANN, new Operation.Transfer(BEN, 1));
+        NodeClient stranger = transport.connect(endpoint, new Verifier(node.network), new ReadingKeys());
+
+        assertThat(stranger.answer(new Query.OfCard(BEN), 0).join().proof().leaves())
+                .as("a client that knows no version yet gets the group and the bare card")
+                .map(leaf -> leaf.record().length)
+                .containsExactly(Hash.BYTES, PublicKey.BYTES + 3);
+        assertThat(Stream.of(null, passOf(ANN, KEY), passOf(BEN, KEY))
+                        .map(pass -> oldCardFor(Optional.ofNullable(pass), BEN)))
+                .containsExactly("NO_PASS", "FORBIDDEN", "shown");
+        assertThat(oldCardFor(Optional.empty(), 1L << 40)).isEqualTo("shown");
+    }
+
+    private String oldCardFor(Optional<Pass> pass, long account) {
+        var permissions = new Permissions(node.ledger, 0, PRIVATE);
+        var query = new Query.OfCard(account);
+        Response screened = pass.map(permissions::relayed)
+                .orElseGet(permissions::stranger)
+                .screen(Terms.of(new Request.Read(query, 0)).audience(), new Response.Value(node.ledger.read(query)));
+        return screened instanceof Problem problem ? problem.code().name() : "shown";
     }
 
     @Test

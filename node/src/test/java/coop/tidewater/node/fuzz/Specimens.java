@@ -97,6 +97,7 @@ final class Specimens {
             new Query.OfCoop(0),
             new Query.OfAccess(0),
             new Query.OfCard(0),
+            new Query.OfListedCard(0),
             new Query.OfNumber(0, 3),
             new Query.OfRun(0, "May"),
             new Query.OfEntry<>(Sorts.MEMBERS, 0, 1L),

@@ -6,6 +6,7 @@ import coop.tidewater.protocol.crypto.Merkle;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
+import coop.tidewater.protocol.state.CardGroup;
 import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
@@ -47,6 +48,20 @@ final class ProofReader {
         return leaf.map(bytes ->
                         AccountCard.ofLeaf(bytes, Optional.of(proof.body()).filter(_ -> withAccess)))
                 .map(runningTime::inBlockTime);
+    }
+
+    Optional<AccountCard> listedCard(long number) {
+        UnprovedException.check(proof.summary().listsCardOf(number), "no group has that card");
+        long place = proof.summary().placeOf(StateTable.ACCOUNTS, number);
+        long first = place - place % CardGroup.ACCOUNTS;
+        long size = Math.min(CardGroup.ACCOUNTS, proof.summary().accounts().count() - first);
+        Hash root =
+                next(StateTable.CARDS, place / CardGroup.ACCOUNTS).orElseThrow().root();
+        StateProof.Leaf card = leaves.next();
+        UnprovedException.check(
+                Merkle.verifies(Merkle.leafHash(card.record()), place - first, size, card.path(), root),
+                "the card is not in its group");
+        return Optional.of(runningTime.inBlockTime(AccountCard.ofLeaf(card.record(), Optional.empty())));
     }
 
     Optional<Space> space(long number) {

@@ -54,6 +54,7 @@ public sealed interface Query<T> {
             case 11 -> new OfAccess(in.varint());
             case 12 -> OfEntry.decode(Sorts.withTag(in.octet()), in);
             case 13 -> OfEntries.decode(Sorts.withTag(in.octet()), in);
+            case 14 -> new OfListedCard(in.varint());
             case 20 -> new OfPage(in.varint());
             case 21 -> new OfErasures(in.varint());
             case 22 -> new OfPostRecord(in.varint());
@@ -92,16 +93,35 @@ public sealed interface Query<T> {
         }
     }
 
-    /** For a payer, who is to know whom they pay, and no more. */
+    /**
+     * For a payer, who is to know whom they pay, and no more. Its proof shows when the account changes, so from version 4 on a client asks
+     * {@link OfListedCard} in its place. It opens either answer.
+     */
     record OfCard(long account) implements Query<AccountCard> {
         @Override
         public Optional<AccountCard> open(StateProof proof, BlockHeader block) {
-            return read(proof, block, reader -> reader.card(account, false));
+            return read(
+                    proof,
+                    block,
+                    reader -> proof.leaves().size() > 1 ? reader.listedCard(account) : reader.card(account, false));
         }
 
         @Override
         public void encode(Encoder out) {
             out.octet(10).varint(account);
+        }
+    }
+
+    /** The same, proved by the account's group of cards if it has one yet. */
+    record OfListedCard(long account) implements Query<AccountCard> {
+        @Override
+        public Optional<AccountCard> open(StateProof proof, BlockHeader block) {
+            return new OfCard(account).open(proof, block);
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(14).varint(account);
         }
     }
 

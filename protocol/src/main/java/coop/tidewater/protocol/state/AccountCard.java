@@ -76,7 +76,7 @@ public record AccountCard(PublicKey key, int coop, boolean steward, boolean froz
 
     /** Empty for an account of version 1, of which nothing is read. */
     static Optional<byte[]> takeDetails(Decoder in) {
-        if (in.remaining() <= 2 || (in.peek(0) & ~1) != PLAIN || in.peek(1) != 0) {
+        if (in.remaining() < 2 || (in.peek(0) & ~1) != PLAIN || in.peek(1) != 0) {
             return Optional.empty();
         }
         boolean isDetailed = in.octet() == DETAILED;
@@ -105,6 +105,25 @@ public record AccountCard(PublicKey key, int coop, boolean steward, boolean froz
         var leaf = new Encoder(cardBytes + Hash.BYTES).raw(bytes, start, cardBytes);
         Hash.of(bytes, start + cardBytes, length - cardBytes).encode(leaf);
         return leaf.buffer();
+    }
+
+    /** An encoded account's card as its {@link CardGroup} has it: with zeros for the hash of its access, whose salt each payment changes. */
+    public static byte[] bareOf(byte[] account) {
+        return Arrays.copyOf(Arrays.copyOf(account, shownBytesIn(account, 0)), bytesIn(account, 0, account.length));
+    }
+
+    /** How many first bytes of an encoded account that has a card anybody is shown. Each payment asks, so it reads no more than it must. */
+    public static int shownBytesIn(byte[] bytes, int start) {
+        int at = start + PublicKey.BYTES;
+        while (bytes[at] < 0) {
+            at++;
+        }
+        if (bytes[at + 1] != (byte) DETAILED) {
+            return at + 3 - start;
+        }
+        var in = new Decoder(bytes, at + 3, bytes.length - at - 3);
+        int detailsBytes = in.varint(MAX_DETAILS_BYTES);
+        return in.position() - start + detailsBytes - (detailsBytes > Hash.BYTES ? Hash.BYTES : 0);
     }
 
     /** The length of an encoded account's card; 0 if it has none. */

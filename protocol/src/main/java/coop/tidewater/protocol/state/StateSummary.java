@@ -96,6 +96,12 @@ public record StateSummary(List<Extent> extents, long releasedVolumes, long stal
         return extentOf(StateTable.ERASURES);
     }
 
+    /** Whether the account exists, and a {@link CardGroup} proves its card. */
+    public boolean listsCardOf(long account) {
+        long place = placeOf(StateTable.ACCOUNTS, account);
+        return place >= 0 && place < accounts().count && place / CardGroup.ACCOUNTS < extentOf(StateTable.CARDS).count;
+    }
+
     /** A block's state root. */
     public Hash root() {
         var out = new Encoder(288).text(DOMAIN);

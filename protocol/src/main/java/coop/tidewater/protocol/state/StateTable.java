@@ -32,8 +32,11 @@ public record StateTable<T extends StateRecord>(int number, Function<Decoder, T>
     /** It has one record, or none. */
     public static final StateTable<Sealing> SEALING = new StateTable<>(9, Sealing::decode, true);
 
+    /** Empty before version 4. It may end before the accounts do, while it catches up. */
+    public static final StateTable<CardGroup> CARDS = new StateTable<>(10, CardGroup::decode, true);
+
     public static final List<StateTable<?>> ALL =
-            List.of(ACCOUNTS, SPACES, POSTS, GOVERNANCE, COOPS, NUMBER_PAGES, RUNS, ERASURES, PERIODS, SEALING);
+            List.of(ACCOUNTS, SPACES, POSTS, GOVERNANCE, COOPS, NUMBER_PAGES, RUNS, ERASURES, PERIODS, SEALING, CARDS);
 
     /** Of any bytes, since a peer's are hashed before they are believed. */
     public Hash leafHash(byte[] bytes, int start, int length) {

@@ -56,12 +56,14 @@ public final class OwnerTree {
         root().fetchToFinish(key);
     }
 
-    /** From now on it is in {@link Compartments}. Only for a space that has a {@linkplain Sorts#SALT salt}. */
-    public void divide() {
-        if (root() instanceof TreeTop.Undivided whole) {
-            root = Compartments.dividing(shelf, whole.root);
-            isChanged = true;
+    /** Puts it into {@link Compartments}, and says whether it was not before. Only for a space that has a {@linkplain Sorts#SALT salt}. */
+    public boolean divide() {
+        if (!(root() instanceof TreeTop.Undivided whole)) {
+            return false;
         }
+        root = Compartments.dividing(shelf, whole.root);
+        isChanged = true;
+        return true;
     }
 
     public boolean isChanged() {

@@ -2,9 +2,11 @@ package coop.tidewater.ledger.rules.spaces;
 
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
+import coop.tidewater.ledger.rules.StateSecret;
 import coop.tidewater.ledger.rules.Trees;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Listing;
 import coop.tidewater.protocol.state.Role;
@@ -25,8 +27,10 @@ public final class Memberships {
     private final Records.Array<Space> spaces;
     private final Trees trees;
     private final Meter meter;
+    private final StateSecret secret;
 
-    public Memberships(Records records, Trees trees, Meter meter) {
+    public Memberships(Records records, Trees trees, Meter meter, StateSecret secret) {
+        this.secret = secret;
         this.accounts = records.accounts();
         this.spaces = records.spaces();
         this.trees = trees;
@@ -82,10 +86,15 @@ public final class Memberships {
         Space found = spaces.get(space).orElseThrow();
         spaces.set(space, found.withRoleChange(before, role));
         if (!found.open()) {
-            SpaceSalt.stir(trees.of(Sorts.SALT.owner(space)), space, signer.actionId());
+            renewSalt(space, signer.actionId());
         }
         before.ifPresent(old -> meter.hold(holding.hostOf(space).orElse(member), -Prices.of(old)));
         role.ifPresent(given -> meter.hold(given.isInSpace() ? member : giver, Prices.of(given)));
+    }
+
+    /** Whoever leaves knows the old salt, and their own action. */
+    void renewSalt(long space, Hash cause) {
+        SpaceSalt.stir(trees.of(Sorts.SALT.owner(space)), space, secret.mixedWith(cause));
     }
 
     /** Before version 4 only the guest's account had them. It opens a tree only for a guest, or for a member of many spaces. */

@@ -26,7 +26,7 @@ public final class PollRules {
             Records records, Trees trees, Meter meter, Memberships members, AccessRules access, Electorate electorate) {
         this.records = records;
         this.members = members;
-        this.rolls = new RollRules(records, trees, meter, electorate.timeMillis());
+        this.rolls = new RollRules(records, trees, meter, members, electorate.timeMillis());
         this.polls = new PollBook(trees, meter, rolls, electorate.timeMillis());
         var constitutions = new ConstitutionBook(records, trees, meter, rolls, electorate.timeMillis());
         this.bylaws = new BylawsRules(records, meter, members, rolls, polls, constitutions, access, electorate);

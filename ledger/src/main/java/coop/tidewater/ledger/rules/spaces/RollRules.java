@@ -9,6 +9,7 @@ import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.poll.PollKey;
 import coop.tidewater.protocol.poll.Roll;
 import coop.tidewater.protocol.poll.RollPage;
@@ -27,7 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Drawing up a roll, a part at a time, so that no block has much of that work. Nothing that happens to an account later changes one. */
-public record RollRules(Records records, Trees trees, Meter meter, long timeMillis) {
+public record RollRules(Records records, Trees trees, Meter meter, Memberships members, long timeMillis) {
     Outcome draw(long keeper, Operation.DrawRoll part) {
         long space = part.space();
         Optional<Roll> begun = part.roll().isEmpty()
@@ -129,8 +130,9 @@ public record RollRules(Records records, Trees trees, Meter meter, long timeMill
 
     /** So that a voter outside a space by invitation can be shown a poll, and nothing else. */
     private void divide(long space) {
-        if (!records.spaces().get(space).orElseThrow().open()) {
-            trees.of(Sorts.POLLS.owner(space)).divide();
+        if (!records.spaces().get(space).orElseThrow().open()
+                && trees.of(Sorts.POLLS.owner(space)).divide()) {
+            members.renewSalt(space, Hash.ZERO);
         }
     }
 

@@ -123,7 +123,7 @@ public final class Target {
                     case "accounts/*" -> read(new Query.OfAccount(account(name)));
                     case "accounts/*/statement" -> new Request.Lines(account(name), chain(), 0, JSON_LINES);
                     case "accounts/*/action" -> new Request.EntryOf(account(name), parameter("number", 0));
-                    case "accounts/*/card" -> read(new Query.OfCard(account(name)));
+                    case "accounts/*/card" -> read(new Query.OfListedCard(account(name)));
                     case "accounts/*/readers" -> list(Sorts.READERS, account(name));
                     case "accounts/*/credit-lines" -> list(Sorts.CREDIT_LINES, account(name));
                     case "entries/*" -> new Request.EntryAt(number(name));

@@ -37,6 +37,9 @@ public sealed interface Audience {
     /** Those, whoever is on a roll that elects officers there, and whoever is on the roll that this part of its polls belongs to. */
     record Voters(long space, Sort<?, ?> sort, OptionalLong rollOrPoll) implements Audience {}
 
+    /** Anyone, while the card has no other proof. Then those who may read the account, and for some months after an upgrade all members. */
+    record OfOldCard(long account) implements Audience {}
+
     record AnyOf(List<Audience> audiences) implements Audience {}
 
     /** Any member may ask, and the answer says whose it is. */

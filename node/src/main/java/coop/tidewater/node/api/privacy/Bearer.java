@@ -8,6 +8,7 @@ import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Receipt;
 import java.util.Optional;
 import java.util.Set;
@@ -16,6 +17,10 @@ import java.util.Set;
 final class Bearer implements Visitor {
     private static final Problem WITHOUT_PASS =
             new Problem(Code.NO_PASS, "sign one with a key that may read it; 'commons pass' makes one for curl");
+
+    private static final Problem OLD_CARD = new Problem(
+            Code.FORBIDDEN,
+            "that proof of a card shows when its account pays. Upgrade the library, which then asks for another");
 
     /** These tell of an account's numbers, quotas or locks. */
     private static final Set<Code> OF_THE_ACCOUNT =
@@ -60,7 +65,8 @@ final class Bearer implements Visitor {
     private static boolean isPublic(Audience audience) {
         return audience == Audience.Everyone.ANYONE
                 || audience == Audience.Everyone.KNOWING_ITS_ID
-                || audience instanceof Audience.Sender;
+                || audience instanceof Audience.Sender
+                || audience instanceof Audience.OfOldCard;
     }
 
     private Optional<Problem> refusalOfPass() {
@@ -81,7 +87,7 @@ final class Bearer implements Visitor {
     private static String wordsFor(Audience audience) {
         return switch (audience) {
             case Audience.Everyone.OPERATORS -> "seats, archives and the keys in this node's trusted-readers";
-            case Audience.Everyone _, Audience.ByAnswer _, Audience.Sender _ ->
+            case Audience.Everyone _, Audience.ByAnswer _, Audience.Sender _, Audience.OfOldCard _ ->
                 "members, and the pass's key does not speak for its account";
             case Audience.Readers(long account) ->
                 "the keys of " + AccountName.of(account) + ", its officers and the readers that it names";
@@ -109,6 +115,15 @@ final class Bearer implements Visitor {
                             && refusal(Audience.Everyone.OPERATORS).isPresent()
                     ? Problem.NO_RECEIPT
                     : answer;
+        }
+        // It goes by the answer's state, which is a peer's if this node lags.
+        if (audience instanceof Audience.OfOldCard(long account)
+                && answer instanceof Response.Value(Answer shown)
+                && shown.proof().summary().listsCardOf(account)) {
+            return refusalOfPass()
+                    .or(() -> refusal(permissions.mayWatch(account)).map(_ -> OLD_CARD))
+                    .map(Response.class::cast)
+                    .orElse(answer);
         }
         if (answer instanceof Problem) {
             return answer;
@@ -140,7 +155,7 @@ final class Bearer implements Visitor {
 
     @Override
     public boolean isQuickToJudge(Audience audience) {
-        if (isPublic(audience) || pass.isEmpty()) {
+        if ((isPublic(audience) && !(audience instanceof Audience.OfOldCard)) || pass.isEmpty()) {
             return true;
         }
         boolean needsOnlyMemory = permissions.trusts(pass.get().key())

@@ -1,6 +1,7 @@
 package coop.tidewater.node.api.privacy;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.execution.PastVersions;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Motion;
@@ -11,12 +12,15 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.tree.Sorts;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Who belongs to an {@link Audience}, by the newest certified state. Nothing is remembered, so a right ends with the block that takes it away. */
 public final class Permissions {
+    private static final Duration FOR_OLD_LIBRARIES = Duration.ofDays(180);
+
     final Ledger ledger;
     final PassChecker passes;
     private final Privacy privacy;
@@ -53,7 +57,7 @@ public final class Permissions {
     private boolean belongs(Pass pass, Audience audience) {
         return switch (audience) {
             case Audience.Everyone.ANYONE, Audience.Everyone.KNOWING_ITS_ID -> true;
-            case Audience.Sender _ -> true;
+            case Audience.Sender _, Audience.OfOldCard _ -> true;
             case Audience.Everyone.OPERATORS -> false;
             case Audience.Everyone.MEMBERS -> isMember(pass);
             case Audience.ByAnswer _ -> isMember(pass);
@@ -72,6 +76,16 @@ public final class Permissions {
                                 || new RollReader(ledger, voters.space()).admits(pass.account(), voters));
             case Audience.AnyOf(List<Audience> audiences) -> audiences.stream().anyMatch(each -> belongs(pass, each));
         };
+    }
+
+    /** Libraries from before version 4 know only the proof that shows when an account changes, and read a payee's card before most payments. */
+    Audience mayWatch(long account) {
+        long upgradeMillis = PastVersions.upTo(ledger.certified().header(), ledger.lineage())
+                .ends()
+                .lastMillis();
+        return upgradeMillis >= 0 && timeMillis() < upgradeMillis + FOR_OLD_LIBRARIES.toMillis()
+                ? Audience.Everyone.MEMBERS
+                : new Audience.Objectors(account);
     }
 
     private boolean isMember(Pass pass) {
