@@ -15,7 +15,7 @@ final class DoubleField extends Field {
     private final double[] memory;
 
     DoubleField(int places) {
-        memory = new double[lengthFor(SHELF + places * LIMBS)];
+        memory = new double[lengthFor(places, LIMBS)];
     }
 
     private static int at(int register) {

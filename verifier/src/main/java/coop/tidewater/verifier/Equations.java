@@ -3,63 +3,56 @@ package coop.tidewater.verifier;
 import static coop.tidewater.verifier.Curve.ADDEND;
 import static coop.tidewater.verifier.Curve.PROJECTIVE_ADDEND;
 
+import coop.tidewater.protocol.crypto.FixedBytes;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SignedMessage;
-import java.math.BigInteger;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
-import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
-import javax.crypto.Cipher;
-import javax.crypto.spec.IvParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Tests 8 (R + kA - SB) = 0, where A is the key, (R, S) the signature, B the base, and k the hash of R, A and the message. It needs the
  * module {@code jdk.incubator.vector}, takes up to 4 MB and 28 KB for each known key, and is for one thread at a time.
+ *
+ * <p>Several are tested by the sum of their equations, each times a secret weight of 127 bits. Good ones never fail. The cofactor takes
+ * a bad one's term into the group of prime order, where at most one of its 2^127 weights cancels the rest. One of them needs no weight:
+ * if it is the only bad one, nothing can cancel it.
  */
 public final class Equations {
     public static final int MAX_TOGETHER = 512;
 
+    /** The most signatures that share a lane. With more, their tables would not stay in the cache. */
+    public static final int MAX_ROWS = 8;
+
     private static final int LANES = Field.LANES;
     private static final int MAX_LANES = 16;
-    private static final int COMMITMENTS = 0, KEYS = 1;
-    private static final int ELEMENT_BYTES = 32, ELEMENT_WORDS = 4, WEIGHT_BYTES = 16;
-    private static final int PRODUCT_TOP = Scalars.LIMBS + Scalars.HALF_LIMBS - 2;
-
     private static final int PARTS_OF_A_KNOWN_KEY = 8;
 
     // The shelf's plan.
     private static final int BASE = Curve.FIRST_FREE_PLACE;
     private static final int MINUS_BASE = BASE ^ 1;
     private static final int TABLES = BASE + PROJECTIVE_ADDEND;
-    private static final int POINTS = TABLES + LaneSums.placesFor(1, LANES);
-    private static final int SUMS = POINTS + MAX_TOGETHER * Curve.SETS * ADDEND;
+    private static final int POINTS = TABLES + LaneSums.placesFor(1, 2 * MAX_ROWS * LANES);
+    private static final int SUMS = POINTS + 2 * MAX_TOGETHER * ADDEND;
     private static final int KNOWN_TABLES =
             Math.ceilDiv(SUMS + BucketSum.PLACES, PROJECTIVE_ADDEND) * PROJECTIVE_ADDEND;
 
     private final Curve curve;
+    private final Points points;
+    private final Terms terms = new Terms();
     private final BucketSum sum;
     private final LaneSums ofAnyKeys;
     private final LaneSums ofKnownKeys;
     private final Map<PublicKey, Integer> knownKeys = new HashMap<>();
-    private final MessageDigest sha512;
 
-    /** A stream under a secret key, so that nobody can foresee a weight, and none is used twice. */
-    private final Cipher randomness;
+    /** Of the batch in hand. */
+    private final Map<PublicKey, Integer> keyNumbers = HashMap.newHashMap(MAX_TOGETHER);
 
-    private final long[] words = new long[2 * ELEMENT_WORDS + 1];
-    private final long[] challenge = new long[Scalars.WIDE_LIMBS];
-    private final long[] response = new long[Scalars.LIMBS];
-    private final long[] weight = new long[Scalars.HALF_LIMBS];
-    private final long[] keyScalar = new long[Scalars.WIDE_LIMBS];
-    private final long[] baseScalar = new long[Scalars.WIDE_LIMBS];
-    private final int[] places = new int[LANES];
+    private final long[][] keySums = new long[MAX_TOGETHER][Scalars.WIDE_LIMBS];
+    private final long[] baseSum = new long[Scalars.WIDE_LIMBS];
 
     public Equations(Arithmetic arithmetic) {
         this(arithmetic, List.of());
@@ -75,21 +68,13 @@ public final class Equations {
             throw new UnsupportedOperationException("vectors of " + LANES + " lanes");
         }
         curve = new Curve(field);
+        points = new Points(curve, POINTS);
         sum = new BucketSum(curve, SUMS, MAX_TOGETHER + 1);
-        var secret = new byte[32];
-        new SecureRandom().nextBytes(secret);
-        try {
-            sha512 = MessageDigest.getInstance("SHA-512");
-            randomness = Cipher.getInstance("AES/CTR/NoPadding");
-            randomness.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(secret, "AES"), new IvParameterSpec(new byte[16]));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JDK has SHA-512 and AES", e);
-        }
-        shelveBase();
+        points.shelveBase(BASE);
         ofAnyKeys = new LaneSums(curve, TABLES, 1, MINUS_BASE);
         ofKnownKeys = known.isEmpty() ? ofAnyKeys : new LaneSums(curve, KNOWN_TABLES, PARTS_OF_A_KNOWN_KEY, MINUS_BASE);
         for (int first = 0; first < known.size(); first += LANES) {
-            learn(groupAt(first, known), first);
+            learn(partOf(known, first, LANES), first);
         }
     }
 
@@ -101,26 +86,10 @@ public final class Equations {
         return LANES;
     }
 
-    private void shelveBase() {
-        BigInteger y =
-                BigInteger.valueOf(5).modInverse(Field.PRIME).shiftLeft(2).mod(Field.PRIME);
-        Arrays.setAll(words, word -> y.shiftRight(Long.SIZE * word).longValue());
-        for (int lane = 0; lane < LANES; lane++) {
-            curve.setCompressed(KEYS, lane, words);
-        }
-        curve.takeRoots(Curve.SETS);
-        curve.shelveDecompressed(KEYS, 0, BASE, 0);
-    }
-
     /** A key that is not on the curve stays unknown. */
     private void learn(List<PublicKey> group, int firstNumber) {
-        int odd = 0;
-        for (int lane = 0; lane < group.size(); lane++) {
-            odd |= setCompressed(KEYS, lane, group.get(lane).bytes()) << lane;
-        }
-        curve.takeRoots(Curve.SETS);
-        int onCurve = shelveDecompressed(KEYS, odd, 0);
-        ofKnownKeys.shelveKeys(placesOf(KEYS), firstNumber);
+        int onCurve = points.shelve(group, 0);
+        ofKnownKeys.shelveTables(points.placesFrom(0), firstNumber);
         for (int lane = 0; lane < group.size(); lane++) {
             if (Curve.has(onCurve, lane)) {
                 knownKeys.put(group.get(lane), firstNumber + lane);
@@ -128,108 +97,164 @@ public final class Equations {
         }
     }
 
-    /**
-     * Whether all hold, by the sum of their equations, each times a secret weight of 127 bits. Good ones never fail. The cofactor takes
-     * a bad one's term into the group of prime order, where at most one of its 2^127 weights cancels the rest.
-     */
+    /** Whether all hold, by one sum. A key that has signed several of them is one term of it. */
     public boolean holdTogether(List<SignedMessage> batch) {
         if (batch.size() > MAX_TOGETHER) {
             throw new IllegalArgumentException("more than " + MAX_TOGETHER + " signatures");
         }
-        byte[] weights = randomness.update(new byte[batch.size() * WEIGHT_BYTES]);
+        var encoded = new ArrayList<FixedBytes>(2 * batch.size());
+        batch.forEach(signed -> encoded.add(signed.signature()));
+        terms.drawWeights(batch.size());
         sum.begin(batch.size());
-        Arrays.fill(baseScalar, 0);
-        for (int first = 0; first < batch.size(); first += LANES) {
-            List<SignedMessage> group = groupAt(first, batch);
-            if (Integer.bitCount(shelvePoints(group, first)) < group.size()) {
+        keyNumbers.clear();
+        Arrays.fill(baseSum, 0);
+        for (int index = 0; index < batch.size(); index++) {
+            SignedMessage signed = batch.get(index);
+            if (!signed.isWellFormed()) {
+                return false;
+            }
+            terms.read(signed);
+            terms.weigh(index, sumFor(signed.key(), encoded), baseSum);
+            sum.addHalf(points.placeOf(index), terms.weight);
+        }
+        for (int key = 0; key < keyNumbers.size(); key++) {
+            sum.addFull(points.placeOf(batch.size() + key), Terms.reduced(keySums[key]));
+        }
+        sum.addFull(MINUS_BASE, Terms.reduced(baseSum));
+        return shelveAll(encoded) && sum.isSmall();
+    }
+
+    private long[] sumFor(PublicKey key, List<FixedBytes> encoded) {
+        int next = keyNumbers.size();
+        Integer earlier = keyNumbers.putIfAbsent(key, next);
+        if (earlier != null) {
+            return keySums[earlier];
+        }
+        encoded.add(key);
+        Arrays.fill(keySums[next], 0);
+        return keySums[next];
+    }
+
+    /** False if one is not on the curve. */
+    private boolean shelveAll(List<FixedBytes> encoded) {
+        for (int first = 0; first < encoded.size(); first += Points.AT_ONCE) {
+            List<FixedBytes> some = partOf(encoded, first, Points.AT_ONCE);
+            if (Integer.bitCount(points.shelve(some, first)) < some.size()) {
                 return false;
             }
         }
-        for (int index = 0; index < batch.size(); index++) {
-            Scalars.read(words, weights, index * WEIGHT_BYTES, 2);
-            words[1] >>>= 1;
-            Scalars.split(weight, words);
-            readScalars(batch.get(index));
-            addTerms(index);
-        }
-        Scalars.reduce(baseScalar, PRODUCT_TOP + 1);
-        sum.addFull(MINUS_BASE, baseScalar);
-        return sum.isSmall();
+        return true;
     }
 
-    /** Reducing a key's scalar changes its term only by a point of small order, which the cofactor removes. */
-    private void addTerms(int index) {
-        sum.addHalf(placeOf(index, COMMITMENTS), weight);
-        Arrays.fill(keyScalar, 0);
-        Scalars.addProduct(keyScalar, weight, challenge);
-        Scalars.reduce(keyScalar, PRODUCT_TOP);
-        sum.addFull(placeOf(index, KEYS), keyScalar);
-        Scalars.addProduct(baseScalar, weight, response);
-        Scalars.carry(baseScalar, PRODUCT_TOP + 1);
+    /**
+     * Deals them to the lanes, up to {@link #MAX_ROWS} to each, and tests each lane's sum. So a bad signature casts doubt on few others.
+     *
+     * @return for each, whether all in its lane hold
+     */
+    public boolean[] holdByLane(List<SignedMessage> batch) {
+        var verdicts = new boolean[batch.size()];
+        for (int first = 0; first < batch.size(); first += MAX_ROWS * LANES) {
+            List<SignedMessage> dealt = partOf(batch, first, MAX_ROWS * LANES);
+            note(verdicts, first, dealt.size(), solveForAnyKeys(dealt));
+        }
+        return verdicts;
     }
 
     /** One equation in each lane. It uses no chance, and a bad signature costs no more than a good one. */
     public boolean[] holdEach(List<SignedMessage> batch) {
         var verdicts = new boolean[batch.size()];
         for (int first = 0; first < batch.size(); first += LANES) {
-            List<SignedMessage> group = groupAt(first, batch);
-            boolean areKnown = group.stream().allMatch(signed -> knownKeys.containsKey(signed.key()));
-            int holding = areKnown ? solveForKnownKeys(group) : solveForAnyKeys(group);
-            for (int lane = 0; lane < group.size(); lane++) {
-                verdicts[first + lane] = Curve.has(holding, lane);
-            }
+            List<SignedMessage> row = partOf(batch, first, LANES);
+            note(verdicts, first, row.size(), areKnown(row) ? solveForKnownKeys(row) : solveForAnyKeys(row));
         }
         return verdicts;
     }
 
-    private int solveForAnyKeys(List<SignedMessage> group) {
-        int sound = shelvePoints(group, 0);
-        ofAnyKeys.shelveKeys(placesOf(KEYS), 0);
-        return sound & solve(group, ofAnyKeys, lane -> lane);
-    }
-
-    private int solveForKnownKeys(List<SignedMessage> group) {
-        int odd = setCommitments(group);
-        curve.takeRoots(COMMITMENTS + 1);
-        int sound = wellFormed(group) & shelveDecompressed(COMMITMENTS, odd, 0);
-        return sound
-                & solve(
-                        group,
-                        ofKnownKeys,
-                        lane -> Objects.requireNonNull(
-                                knownKeys.get(group.get(lane).key())));
-    }
-
-    private int solve(List<SignedMessage> group, LaneSums sums, IntUnaryOperator keyOfLane) {
-        for (int lane = 0; lane < group.size(); lane++) {
-            readScalars(group.get(lane));
-            sums.set(lane, keyOfLane.applyAsInt(lane), challenge, response);
+    private boolean areKnown(List<SignedMessage> row) {
+        for (SignedMessage signed : row) {
+            if (!knownKeys.containsKey(signed.key())) {
+                return false;
+            }
         }
-        sums.sum();
-        curve.addAffine(placesOf(COMMITMENTS), 0);
+        return true;
+    }
+
+    private static void note(boolean[] verdicts, int first, int count, int holdingLanes) {
+        for (int index = 0; index < count; index++) {
+            verdicts[first + index] = Curve.has(holdingLanes, index % LANES);
+        }
+    }
+
+    /** Returns a bit for each lane whose sum holds. The first row has no weights. */
+    private int solveForAnyKeys(List<SignedMessage> dealt) {
+        int rows = Math.ceilDiv(dealt.size(), LANES);
+        int unsound = 0;
+        for (int row = 0; row < rows; row++) {
+            unsound |= shelveRow(partOf(dealt, row * LANES, LANES), row);
+        }
+        terms.drawWeights(dealt.size());
+        ofAnyKeys.begin(rows);
+        for (int lane = 0; lane < Math.min(LANES, dealt.size()); lane++) {
+            terms.read(dealt.get(lane));
+            ofAnyKeys.setKey(0, lane, keyOf(0) + lane, terms.challenge);
+            Arrays.fill(baseSum, 0);
+            System.arraycopy(terms.response, 0, baseSum, 0, Scalars.LIMBS);
+            for (int row = 1, index = LANES + lane; index < dealt.size(); row++, index += LANES) {
+                Arrays.fill(keySums[0], 0);
+                terms.read(dealt.get(index));
+                terms.weigh(index, keySums[0], baseSum);
+                ofAnyKeys.setKey(row, lane, keyOf(row) + lane, Terms.reduced(keySums[0]));
+                ofAnyKeys.setCommitment(row, lane, commitmentOf(row) + lane, terms.weight);
+            }
+            ofAnyKeys.setBase(lane, Terms.reduced(baseSum));
+        }
+        ofAnyKeys.sum(LANES);
+        return holdingLanes() & ~unsound;
+    }
+
+    /** The number of the first lane's point, and of its table. */
+    private static int commitmentOf(int row) {
+        return 2 * row * LANES;
+    }
+
+    private static int keyOf(int row) {
+        return commitmentOf(row) + LANES;
+    }
+
+    /** Decompresses R and A, and makes their tables. Returns a bit for each signature that is bad whatever its equation says. */
+    int shelveRow(List<SignedMessage> group, int row) {
+        var encoded = new FixedBytes[Points.AT_ONCE];
+        for (int lane = 0; lane < LANES; lane++) {
+            SignedMessage signed = group.get(Math.min(lane, group.size() - 1));
+            encoded[lane] = signed.signature();
+            encoded[LANES + lane] = signed.key();
+        }
+        int onCurve = points.shelve(Arrays.asList(encoded), commitmentOf(row));
+        ofAnyKeys.shelveTables(points.placesFrom(keyOf(row)), keyOf(row));
+        if (row > 0) {
+            ofAnyKeys.shelveTables(points.placesFrom(commitmentOf(row)), commitmentOf(row));
+        }
+        return ~(wellFormed(group) & onCurve & (onCurve >>> LANES)) & ((1 << group.size()) - 1);
+    }
+
+    private int solveForKnownKeys(List<SignedMessage> row) {
+        var commitments = new ArrayList<FixedBytes>(LANES);
+        row.forEach(signed -> commitments.add(signed.signature()));
+        int onCurve = points.shelve(commitments, commitmentOf(0));
+        ofKnownKeys.begin(1);
+        for (int lane = 0; lane < row.size(); lane++) {
+            terms.read(row.get(lane));
+            int key = Objects.requireNonNull(knownKeys.get(row.get(lane).key()));
+            ofKnownKeys.setKey(0, lane, key, terms.challenge);
+            ofKnownKeys.setBase(lane, terms.response);
+        }
+        ofKnownKeys.sum(row.size());
+        return holdingLanes() & wellFormed(row) & onCurve;
+    }
+
+    private int holdingLanes() {
+        curve.addAffine(points.placesFrom(commitmentOf(0)), 0);
         return curve.smallLanes();
-    }
-
-    private int[] placesOf(int set) {
-        Arrays.setAll(places, lane -> placeOf(lane, set));
-        return places;
-    }
-
-    private static <T> List<T> groupAt(int first, List<T> batch) {
-        return batch.subList(first, Math.min(batch.size(), first + LANES));
-    }
-
-    /** Decompresses A and R. Returns a bit for each signature of which only the equation is still open. */
-    int shelvePoints(List<SignedMessage> group, int firstIndex) {
-        int oddCommitments = setCommitments(group);
-        int oddKeys = 0;
-        for (int lane = 0; lane < group.size(); lane++) {
-            oddKeys |= setCompressed(KEYS, lane, group.get(lane).key().bytes()) << lane;
-        }
-        curve.takeRoots(Curve.SETS);
-        return wellFormed(group)
-                & shelveDecompressed(KEYS, oddKeys, firstIndex)
-                & shelveDecompressed(COMMITMENTS, oddCommitments, firstIndex);
     }
 
     private static int wellFormed(List<SignedMessage> group) {
@@ -240,39 +265,7 @@ public final class Equations {
         return lanes;
     }
 
-    /** Returns their sign bits. */
-    private int setCommitments(List<SignedMessage> group) {
-        int odd = 0;
-        for (int lane = 0; lane < group.size(); lane++) {
-            odd |= setCompressed(COMMITMENTS, lane, group.get(lane).signature().bytes()) << lane;
-        }
-        return odd;
-    }
-
-    private int shelveDecompressed(int set, int oddLanes, int firstIndex) {
-        return curve.shelveDecompressed(set, oddLanes, placeOf(firstIndex, set), Curve.SETS * ADDEND);
-    }
-
-    /** Returns the sign bit. */
-    private int setCompressed(int set, int lane, byte[] point) {
-        Scalars.read(words, point, 0, ELEMENT_WORDS);
-        curve.setCompressed(set, lane, words);
-        return (int) (words[ELEMENT_WORDS - 1] >>> 63);
-    }
-
-    private static int placeOf(int index, int set) {
-        return POINTS + (Curve.SETS * index + set) * ADDEND;
-    }
-
-    /** Leaves k in {@link #challenge}, and S in {@link #response}. */
-    private void readScalars(SignedMessage signed) {
-        byte[] signature = signed.signature().bytes();
-        sha512.update(signature, 0, ELEMENT_BYTES);
-        sha512.update(signed.key().bytes());
-        Scalars.read(words, sha512.digest(signed.message()), 0, 2 * ELEMENT_WORDS);
-        Scalars.split(challenge, words);
-        Scalars.reduce(challenge, Scalars.WIDE_LIMBS - 1);
-        Scalars.read(words, signature, ELEMENT_BYTES, ELEMENT_WORDS);
-        Scalars.split(response, words);
+    private static <T> List<T> partOf(List<T> all, int first, int most) {
+        return all.subList(first, Math.min(all.size(), first + most));
     }
 }

@@ -33,9 +33,10 @@ abstract class Field {
     private static final AtomicLong ALIGNED_LEFT =
             new AtomicLong(Runtime.getRuntime().maxMemory() / 64 / Long.BYTES / ALIGNED_WORDS);
 
-    /** The length for an array of at least so many words, of which the last may be read as a vector's first. */
-    static int lengthFor(int words) {
-        return Math.max(ALIGNED_LEFT.getAndDecrement() > 0 ? ALIGNED_WORDS : 0, words + LANES);
+    /** For the registers and a shelf, whose last word may be read as a vector's first. One without a shelf is only for a trial. */
+    static int lengthFor(int places, int limbs) {
+        boolean isAligned = places > 0 && ALIGNED_LEFT.getAndDecrement() > 0;
+        return Math.max(isAligned ? ALIGNED_WORDS : 0, PADDING + (REGISTERS * LANES + places) * limbs + LANES);
     }
 
     static int weightOf(int limb, int limbs) {

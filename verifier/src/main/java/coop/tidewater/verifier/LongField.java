@@ -10,7 +10,7 @@ final class LongField extends Field {
     private final long[] memory;
 
     LongField(int places) {
-        memory = new long[lengthFor(SHELF + places * LIMBS)];
+        memory = new long[lengthFor(places, LIMBS)];
     }
 
     private static int at(int register) {

@@ -2,6 +2,7 @@ package coop.tidewater.verifier;
 
 import coop.tidewater.protocol.crypto.SignedMessage;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.verifier.CheckPrices.Price;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,11 @@ import java.util.stream.IntStream;
  */
 final class SelfTest {
     private static final int SMALL = 24;
+    private static final int ROWS = 4;
+
+    /** Checks by known keys are so short that their own code and tables must be warm too. */
+    private static final int KNOWN_TIMES = 6;
+
     private static final int LARGE = BatchVerifier.GOOD_SIZE;
     private static final int MESSAGE_BYTES = 100;
     private static final int EARLY_ROUNDS = 60;
@@ -75,7 +81,7 @@ final class SelfTest {
      */
     void run(Runnable passed) throws InterruptedException {
         var library = new Trial(() -> good.get(round % LARGE).holds());
-        var group = new Trial(this::lanesFindTheForgery);
+        var group = new Trial(() -> lanesFindTheForgery(unit.holdEach(withAForgery(lanes))));
         while (library.nanos < group.nanos / (MAX_SLOWNESS * lanes) || round == 0) {
             if (round > MAX_COLD_ROUNDS || round * group.nanos > MAX_COLD_WORK.toNanos() || unit.hasBeenWrong()) {
                 return;
@@ -83,13 +89,25 @@ final class SelfTest {
             Thread.sleep(COLD_PAUSE_STEP.multipliedBy(round++));
             List.of(library, library, group).forEach(Trial::run);
         }
+        var rows = new Trial(() -> lanesFindTheForgery(unit.holdByLane(withAForgery(ROWS * lanes))));
+        Equations known = unit.newEquations(
+                good.subList(0, lanes).stream().map(SignedMessage::key).toList());
+        var oneKnown = new Trial(() -> known.holdEach(List.of(good.get(round % lanes)))[0]);
+        var allKnown = new Trial(() -> lanesFindTheForgery(known.holdEach(withAForgery(lanes))));
         var small = new Trial(() -> !unit.holdTogether(withAForgery(SMALL)));
         var large = new Trial(() -> unit.holdTogether(good));
         for (round = 0; round < EARLY_ROUNDS + LATE_ROUNDS && !unit.hasBeenWrong(); round++) {
-            List.of(library, library, large, small, group).forEach(Trial::run);
-            long termNanos = Math.clamp(
-                    (large.nanos - small.nanos) / (LARGE - SMALL), large.nanos / (2 * LARGE), large.nanos / LARGE);
-            var prices = new CheckPrices(lanes, library.nanos, group.nanos, large.nanos - LARGE * termNanos, termNanos);
+            List.of(library, library, large, small, rows, group).forEach(Trial::run);
+            for (int time = 0; time < KNOWN_TIMES; time++) {
+                List.of(allKnown, oneKnown).forEach(Trial::run);
+            }
+            var prices = new CheckPrices(
+                    lanes,
+                    library.nanos,
+                    new Price(group.nanos, 0),
+                    Price.through(1, whenCold(oneKnown.nanos), lanes, whenCold(allKnown.nanos)),
+                    Price.through(1, group.nanos, ROWS, rows.nanos),
+                    Price.through(SMALL, small.nanos, LARGE, large.nanos));
             unit.setPrices(Optional.of(prices).filter(_ -> large.nanos < prices.byLibrary(LARGE)));
             if (round >= EARLY_ROUNDS && unit.prices().isPresent()) {
                 passed.run();
@@ -98,9 +116,14 @@ final class SelfTest {
         }
     }
 
-    private boolean lanesFindTheForgery() {
-        boolean[] verdicts = unit.holdEach(withAForgery(lanes));
-        return IntStream.range(0, lanes).allMatch(lane -> verdicts[lane] == (lane != round % lanes));
+    /** The tables of a roster's keys do not stay in the cache as these few do. */
+    private static long whenCold(long nanos) {
+        return nanos * 6 / 5;
+    }
+
+    private boolean lanesFindTheForgery(boolean[] verdicts) {
+        return IntStream.range(0, verdicts.length)
+                .allMatch(index -> verdicts[index] == (index % lanes != round % lanes));
     }
 
     private List<SignedMessage> withAForgery(int count) {

@@ -118,6 +118,10 @@ public class VectorUnit {
         return using(equations -> equations.holdTogether(batch));
     }
 
+    boolean[] holdByLane(List<SignedMessage> batch) {
+        return using(equations -> equations.holdByLane(batch));
+    }
+
     boolean[] holdEach(List<SignedMessage> batch) {
         return using(equations -> equations.holdEach(batch));
     }

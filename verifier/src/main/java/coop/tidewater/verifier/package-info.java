@@ -5,8 +5,9 @@
  * BatchVerifier         what callers use: the cheapest way for each batch, with the library as a check
  * VectorUnit, SelfTest  whether this process's vectors are right and quick, and their CheckPrices
  * KernelRace            which Arithmetic is the quickest here
- * Equations             one equation for a whole batch, or one in each lane
- * BucketSum, LaneSums   the sums of points for those two
+ * Equations             one equation for a whole batch, or a sum or one equation in each lane
+ * Points, Terms         their points and their scalars
+ * BucketSum, LaneSums   the sums of points: one of many, or a few in each lane
  * Curve                 one point in each lane
  * Field, Scalars        numbers modulo the prime, on generated kernels; and modulo the group's order
  * </pre>

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -118,7 +119,7 @@ class ArithmeticTest {
                     ? new SignedMessage(PublicKey.of(point), good.message(), good.signature())
                     : new SignedMessage(good.key(), good.message(), Signature.of(point));
 
-            assertThat(equations.shelvePoints(List.of(signed), 0) == 1).isEqualTo(isOnCurve && signed.isWellFormed());
+            assertThat(equations.shelveRow(List.of(signed), 0) == 0).isEqualTo(isOnCurve && signed.isWellFormed());
         }
     }
 
@@ -150,6 +151,8 @@ class ArithmeticTest {
         assertThat(cases)
                 .allMatch(signed -> new Equations(arithmetic, List.of(signed.key())).holdEach(List.of(signed))[0]
                         == signed.holds());
+        assertThat(cases)
+                .allMatch(signed -> equations.holdByLane(Collections.nCopies(17, signed))[0] == signed.holds());
         assertThat(cases).allMatch(signed -> equations.holdTogether(List.of(signed)) == signed.holds());
     }
 

@@ -4,19 +4,25 @@ import static coop.tidewater.protocol.crypto.Ed25519Verifier.ONE_BY_ONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.crypto.SignedMessage;
+import coop.tidewater.verifier.CheckPrices.Price;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchVerifierTest {
-    private static final CheckPrices WIDE = new CheckPrices(8, 49, 175, 200, 8);
+    private static final CheckPrices WIDE =
+            new CheckPrices(8, 49, new Price(175, 0), new Price(25, 8), new Price(95, 80), new Price(200, 8));
 
     /** Its lanes are slower than the library. */
-    private static final CheckPrices NARROW = new CheckPrices(4, 49, 210, 300, 14);
+    private static final CheckPrices NARROW =
+            new CheckPrices(4, 49, new Price(210, 0), new Price(40, 20), new Price(100, 110), new Price(300, 14));
 
     @BeforeAll
     static void loadVectors() {
@@ -45,7 +51,7 @@ class BatchVerifierTest {
         }
         assertThat(unit.hasBeenWrong() || second.hasBeenWrong()).isFalse();
         assertThat(unit.checkedCount() > 0).isEqualTo(count > 3);
-        assertThat(second.checkedCount() > 0).isEqualTo(count > 2);
+        assertThat(second.checkedCount() > 0).isEqualTo(count > 0);
     }
 
     private static VectorUnit alwaysSaying(boolean verdict) {
@@ -53,6 +59,11 @@ class BatchVerifierTest {
             @Override
             boolean holdTogether(List<SignedMessage> batch) {
                 return verdict;
+            }
+
+            @Override
+            boolean[] holdByLane(List<SignedMessage> batch) {
+                return holdEach(batch);
             }
 
             @Override
@@ -82,7 +93,7 @@ class BatchVerifierTest {
             }
         };
 
-        assertThat(on(unit, WIDE).verify(Signed.good(16))).containsOnly(true);
+        assertThat(on(unit, WIDE).verify(Signed.good(128))).containsOnly(true);
         assertThat(unit.hasBeenWrong()).isTrue();
     }
 
@@ -107,28 +118,65 @@ class BatchVerifierTest {
         assertThat(unit.lanes()).isZero();
     }
 
+    /** Adds up the prices of what it is asked. */
+    private static final class Metered extends VectorUnit {
+        long nanos;
+
+        @Override
+        boolean holdTogether(List<SignedMessage> batch) {
+            nanos += WIDE.together(batch.size());
+            return batch.stream().allMatch(Metered::isGood);
+        }
+
+        @Override
+        boolean[] holdByLane(List<SignedMessage> batch) {
+            nanos += WIDE.byLane(batch.size(), 0);
+            int deal = Equations.MAX_ROWS * WIDE.lanes();
+            return verdictsBy(batch, index -> index / deal * deal + index % WIDE.lanes());
+        }
+
+        @Override
+        boolean[] holdEach(List<SignedMessage> batch) {
+            nanos += WIDE.apart(batch.size());
+            return verdictsBy(batch, index -> index);
+        }
+
+        private static boolean[] verdictsBy(List<SignedMessage> batch, IntUnaryOperator sumOf) {
+            var spoilt = new BitSet();
+            IntStream.range(0, batch.size())
+                    .filter(index -> !isGood(batch.get(index)))
+                    .map(sumOf)
+                    .forEach(spoilt::set);
+            var verdicts = new boolean[batch.size()];
+            IntStream.range(0, batch.size()).forEach(index -> verdicts[index] = !spoilt.get(sumOf.applyAsInt(index)));
+            return verdicts;
+        }
+
+        private static boolean isGood(SignedMessage signed) {
+            return signed.message().length > 1;
+        }
+
+        long nanosEach(BatchVerifier verifier, List<SignedMessage> batch) {
+            int batches = 100;
+            nanos = 0;
+            repeat(batches, () -> verifier.verify(batch));
+            return nanos / batches;
+        }
+    }
+
     @Test
-    void poisonWastesNoMoreThanBatchesHaveSavedAndIsForgottenOnceItEnds() {
-        List<SignedMessage> good = Signed.good(32);
-        List<SignedMessage> poisoned = Signed.withForgeries(32, 32);
-        var unit = new VectorUnit() {
-            long jointEquations;
+    void poisonWastesLittleAndIsForgottenOnceItEnds() {
+        var unit = new Metered();
+        BatchVerifier verifier = on(unit, WIDE);
+        List<SignedMessage> good = Signed.good(128);
 
-            @Override
-            boolean holdTogether(List<SignedMessage> batch) {
-                jointEquations++;
-                return batch.equals(good);
-            }
-        };
-        BatchVerifier verifier = on(unit, NARROW);
+        assertThat(unit.nanosEach(verifier, good)).isEqualTo(WIDE.together(128));
+        assertThat(unit.nanosEach(verifier, Signed.withForgeries(128, 128))).isLessThan(WIDE.together(128) * 3 / 2);
+        assertThat(unit.nanosEach(verifier, Signed.withForgeries(128, 7))).isLessThan(WIDE.apart(128) * 21 / 20);
 
-        repeat(300, () -> verifier.verify(poisoned));
-        assertThat(unit.jointEquations * NARROW.together(32)).isBetween(NARROW.byLibrary(1000), NARROW.byLibrary(1100));
-
-        repeat(150, () -> verifier.verify(good));
-        unit.jointEquations = 0;
-        repeat(10, () -> verifier.verify(good));
-        assertThat(unit.jointEquations).isEqualTo(10);
+        unit.nanosEach(verifier, good);
+        assertThat(unit.nanosEach(verifier, good)).isEqualTo(WIDE.together(128));
+        assertThat(unit.hasBeenWrong()).isFalse();
     }
 
     private static void repeat(int times, Runnable step) {

@@ -106,6 +106,7 @@ class KernelsTest {
         var equations = new Equations(field, Signed.keysOf(Signed.good(1)));
 
         assertThat(equations.holdTogether(Signed.good(9))).isTrue();
+        assertThat(equations.holdByLane(Signed.good(19))).containsOnly(true);
         assertThat(equations.holdEach(Signed.good(1))).containsOnly(true);
         assertThat(equations.holdEach(Signed.good(2))).containsOnly(true);
 

@@ -5,11 +5,14 @@ import coop.tidewater.protocol.crypto.SignedMessage;
 import coop.tidewater.verifier.Arithmetic;
 import coop.tidewater.verifier.Equations;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** Holds all forms of the {@link Equations} against the library. Each is asked by itself, since a node's fallbacks would hide an error. */
 final class VerdictComparison {
@@ -60,15 +63,13 @@ final class VerdictComparison {
             counts.merge(kind, (long) made.size(), Long::sum);
         }
         boolean[] verdicts = equations.holdEach(all);
-        boolean[] byKnownKeys = new Equations(
-                        arithmetic,
-                        all.stream().map(SignedMessage::key).toList().reversed())
-                .holdEach(all);
+        boolean[] byKnownKeys = byKnownKeys(all);
         for (int index = 0; index < verdicts.length; index++) {
             require(verdicts[index] == expected.get(index), "a lane", List.of(all.get(index)));
             require(byKnownKeys[index] == expected.get(index), "a known key's lane", List.of(all.get(index)));
         }
         require(equations.holdTogether(good), "the joint equation", good);
+        requireLanesOf(all, expected);
         List<SignedMessage> copies = Collections.nCopies(1 + goodCount / 8, good.getFirst());
         require(equations.holdTogether(copies), "the joint equation", copies);
         for (int index = 0; index < poisons.size(); index += 1 + index / 2) {
@@ -78,10 +79,51 @@ final class VerdictComparison {
         return all.size();
     }
 
+    /** A lane's sum holds just if all that were dealt to it do. */
+    private void requireLanesOf(List<SignedMessage> batch, List<Boolean> expected) {
+        int deal = Equations.MAX_ROWS * Equations.lanes();
+        IntUnaryOperator laneOf = index -> index / deal * deal + index % Equations.lanes();
+        var spoilt = new BitSet();
+        IntStream.range(0, batch.size())
+                .filter(index -> !expected.get(index))
+                .map(laneOf)
+                .forEach(spoilt::set);
+        boolean[] verdicts = equations.holdByLane(batch);
+        for (int index = 0; index < verdicts.length; index++) {
+            require(verdicts[index] != spoilt.get(laneOf.applyAsInt(index)), "a lane's sum", batch);
+        }
+    }
+
+    /** In groups of every size, since the lanes that a small one leaves free share its work. */
+    private boolean[] byKnownKeys(List<SignedMessage> all) {
+        var known = new Equations(
+                arithmetic, all.stream().map(SignedMessage::key).toList().reversed());
+        var verdicts = new boolean[all.size()];
+        for (int first = 0, count; first < all.size(); first += count) {
+            count = Math.min(all.size() - first, 1 + random.nextInt(Equations.lanes() + 1));
+            System.arraycopy(known.holdEach(all.subList(first, first + count)), 0, verdicts, first, count);
+        }
+        return verdicts;
+    }
+
     private void requireSpoils(List<SignedMessage> poison, List<SignedMessage> good) {
         var batch = new ArrayList<>(good);
         poison.forEach(bad -> batch.add(random.nextInt(batch.size() + 1), bad));
         require(!equations.holdTogether(batch), "the joint equation", batch);
+        if (poison.size() > 1) {
+            requireSpoilsOneLane(poison, specimens.next(Kind.PLAIN).getFirst());
+        }
+    }
+
+    /** Errors that would cancel must not do so in one lane either, in the first row or below it. */
+    private void requireSpoilsOneLane(List<SignedMessage> poison, SignedMessage good) {
+        int lanes = Equations.lanes();
+        int firstRow = random.nextInt(2);
+        var batch = new ArrayList<>(Collections.nCopies((firstRow + poison.size()) * lanes, good));
+        for (int row = 0; row < poison.size(); row++) {
+            batch.set((firstRow + row) * lanes, poison.get(row));
+        }
+        requireLanesOf(batch, batch.stream().map(good::equals).toList());
     }
 
     private static void require(boolean isRight, String judge, List<SignedMessage> batch) {

@@ -5,17 +5,22 @@ import coop.tidewater.protocol.crypto.SignedMessage;
 import coop.tidewater.verifier.BatchVerifier;
 import coop.tidewater.verifier.VectorUnit;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Times the verifier as a node uses it, in turn with the library. */
 final class VerifierTimes {
-    private static final int[] BATCH_SIZES = {1, 4, 8, 16, 32, 64, 128, 256, 512};
-    private static final int PER_PASS = 1024;
-    private static final int PASSES = 9;
+    private static final int[] BATCH_SIZES = {1, 2, 4, 8, 16, 32, 64, 128, 384, 512};
+    private static final int PER_PASS = 1536;
+    private static final int SEATS = 300;
+    private static final int PASSES = 5;
+
+    private static final String ROW = "%5s" + " %16s".repeat(5) + "%n";
 
     private VerifierTimes() {}
 
@@ -26,12 +31,24 @@ final class VerifierTimes {
                         () -> specimens.next(SignatureSpecimens.Kind.PLAIN).getFirst())
                 .limit(PER_PASS)
                 .toList();
-        out.printf("Microseconds a signature, the library's in brackets; medians of %d passes%n", PASSES);
-        out.printf("%5s %16s %16s %16s%n", "batch", "all good", "one bad", "all bad");
+        List<SignedMessage> bySeats = IntStream.range(0, PER_PASS)
+                .mapToObj(index -> good.get(index % SEATS))
+                .toList();
+        var ofSeats = new BatchVerifier(
+                good.subList(0, SEATS).stream().map(SignedMessage::key).toList());
+        out.printf(
+                "Microseconds of processor time a signature, the library's in brackets; medians of %d passes%n",
+                PASSES);
+        out.printf(ROW, "batch", "all good", "1 in 200 bad", "one bad", "all bad", "300 known keys");
         for (int size : BATCH_SIZES) {
             out.printf(
-                    "%5d %16s %16s %16s%n",
-                    size, time(good, size), time(forged(good, size), size), time(forged(good, 1), size));
+                    ROW,
+                    size,
+                    time(new BatchVerifier(), good, size),
+                    time(new BatchVerifier(), forged(good, 200), size),
+                    time(new BatchVerifier(), forged(good, size), size),
+                    time(new BatchVerifier(), forged(good, 1), size),
+                    time(ofSeats, bySeats, size));
             out.flush();
         }
     }
@@ -46,16 +63,17 @@ final class VerifierTimes {
         return all;
     }
 
-    private static String time(List<SignedMessage> all, int size) {
-        List<Ed25519Verifier> verifiers = List.of(new BatchVerifier(), Ed25519Verifier.ONE_BY_ONE);
+    private static String time(BatchVerifier verifier, List<SignedMessage> all, int size) {
+        List<Ed25519Verifier> verifiers = List.of(verifier, Ed25519Verifier.ONE_BY_ONE);
         var micros = new double[verifiers.size()][PASSES];
         for (int pass = 0; pass < PASSES; pass++) {
             for (int which = 0; which < verifiers.size(); which++) {
-                long startNanos = System.nanoTime();
+                long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
                 for (int first = 0; first < all.size(); first += size) {
                     verifiers.get(which).verify(all.subList(first, first + size));
                 }
-                micros[which][pass] = (System.nanoTime() - startNanos) / 1e3 / all.size();
+                micros[which][pass] =
+                        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e3 / all.size();
             }
         }
         Arrays.stream(micros).forEach(Arrays::sort);

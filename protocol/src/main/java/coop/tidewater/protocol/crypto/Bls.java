@@ -5,11 +5,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import supranational.blst.BLST_ERROR;
 import supranational.blst.P1;
 import supranational.blst.P1_Affine;
 import supranational.blst.P2;
 import supranational.blst.P2_Affine;
+import supranational.blst.Pairing;
 
 /** BLS12-381 signatures in G1, under the standard proof-of-possession ciphersuite. */
 public final class Bls {
@@ -20,6 +20,8 @@ public final class Bls {
 
     /** Parsing a key costs a hundred times as much as adding it to a sum, and a roster's keys come up in every block. */
     private static final Map<BlsPublicKey, Optional<P2_Affine>> PARSED_KEYS = new ConcurrentHashMap<>();
+
+    private static final P2_Affine MINUS_GENERATOR = P2.generator().neg().to_affine();
 
     private Bls() {}
 
@@ -69,11 +71,21 @@ public final class Bls {
                 .isPresent();
     }
 
+    /** @param key is known to be in the group, and not at infinity */
     private static boolean holds(P2_Affine key, byte[] message, BlsSignature signature, String suite) {
         return parse(() -> new P1_Affine(signature.bytes))
-                .filter(P1_Affine::in_group)
-                .filter(point -> point.core_verify(key, true, message, suite) == BLST_ERROR.BLST_SUCCESS)
+                .filter(point -> point.in_group() && !point.is_inf())
+                .filter(point ->
+                        pairsAlike(key, new P1().hash_to(message, suite).to_affine(), point))
                 .isPresent();
+    }
+
+    /** The library's core_verify takes a fifth longer: it checks the key's group each time, and runs the two Miller loops apart. */
+    private static boolean pairsAlike(P2_Affine key, P1_Affine message, P1_Affine signature) {
+        var product = new Pairing(true, SIGNATURE_SUITE);
+        product.raw_aggregate(key, message);
+        product.raw_aggregate(MINUS_GENERATOR, signature);
+        return product.as_fp12().final_exp().is_one();
     }
 
     private static Optional<P2_Affine> parsed(BlsPublicKey key) {

@@ -27,7 +27,6 @@ public final class PooledSignatures implements Executor {
     private final Executor threads;
     private final ActionVerifier verifier;
 
-    // The I/O thread's.
     private final List<Runnable> gathered = new ArrayList<>();
     private long begunNanos;
     private long gatheringNanos;
@@ -38,6 +37,7 @@ public final class PooledSignatures implements Executor {
     private final AtomicInteger requestsSinceBegun = new AtomicInteger();
     private volatile long cleanNanosEach = Long.MAX_VALUE;
 
+    /** @param loop keeps the time. It must take tasks from every thread that gives this one turns */
     public PooledSignatures(IoThread loop, Executor threads, ActionVerifier verifier) {
         this.loop = loop;
         this.threads = threads;
@@ -45,13 +45,16 @@ public final class PooledSignatures implements Executor {
         this.begunNanos = loop.clock().nowNanos();
     }
 
-    /** On the I/O thread. */
     @Override
     public void execute(Runnable turn) {
         if (verifier.goodBatchSize() == 1) {
             threads.execute(() -> run(List.of(turn)));
             return;
         }
+        gather(turn);
+    }
+
+    private synchronized void gather(Runnable turn) {
         gathered.add(turn);
         if (gathered.size() == 1) {
             loop.postAfter(
@@ -60,6 +63,11 @@ public final class PooledSignatures implements Executor {
     }
 
     private void begin() {
+        List<Runnable> turns = takeGathered();
+        threads.execute(() -> run(turns));
+    }
+
+    private synchronized List<Runnable> takeGathered() {
         long nowNanos = loop.clock().nowNanos();
         // As long as a good batch has lately taken to come, so that a busy node's slots are not left idle.
         double nanosEach = (double) (nowNanos - begunNanos) / Math.max(1, requestsSinceBegun.getAndSet(0));
@@ -67,7 +75,7 @@ public final class PooledSignatures implements Executor {
         begunNanos = nowNanos;
         List<Runnable> turns = List.copyOf(gathered);
         gathered.clear();
-        threads.execute(() -> run(turns));
+        return turns;
     }
 
     /** Once there is a good batch, or a turn has failed, the rest is left to whichever thread is free. */
