@@ -11,3 +11,15 @@
 A node that lags cannot know of a later block, so it shows a former reader the state that they could read then.
 
 **Tests.** `PrivateDoorTest.aKeyThatIsBeingRemovedReadsNoStatement` was an expected failure. The one before it holds the other side.
+
+## Why the balance is still open in version 4
+
+Three mends were read through, and none was built.
+
+| Option | Against it |
+|---|---|
+| Keys, votes and numbers in a tree of their own | The votes are provable without the balance already. The numbers change with each action, so each transfer would hash a second leaf |
+| Refuse the record once no vote of that key can stop the motion. While one can, a halt gives a thief everything back anyway | It hits the owner whose guardians collude. Without a number she can no longer stop a rent or vote for a ward, and the page warns her from that record |
+| An unproved next number for such a key, and an objection that needs no proof of its fate | The one to try. A lie costs only a retry, since a repeated halt is harmless. But both outboxes and the page read the account before and after each action, and so does every program of version 3, which could then no longer object |
+
+A fault in any of these costs an account, and the leak costs three days' sight of a balance that the key could read until then and cannot spend.

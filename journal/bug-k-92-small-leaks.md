@@ -20,3 +20,5 @@ Both tests were seen to fail. Version 4 also [mends](v4-cards-and-a-secret.md) w
 | A sealed payment confirms guesses at plain names | The payer and the ledger must both work the marks out. A salt in the action is in the receipt too, and the account's changes with each line, so any incoming payment would void the action | `SealedReferencesTest.aSealedPaymentConfirms…` |
 | Rows of version 1 confirm guesses | Their hashes are certified, and members hold them | None: no code of today makes one |
 | The answer to a guess takes no constant time | Not tried | None, since no test here is timed |
+
+For the names, a secret of the state is no help, since the payer must know it too. The next thing to try is a lasting secret in the payer's own tree, made with its first claim or rent, which each mark in a sealed payment takes in.

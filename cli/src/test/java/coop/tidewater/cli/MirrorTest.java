@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A co-op's mirror of a private network. Alice, Bob, Carol and the steward are the accounts 0 to 3. */
 @Timeout(400)
@@ -80,14 +80,43 @@ class MirrorTest {
     @Test
     @Tag("long")
     void anErasedTextLeavesPostgresTablesAndStatistics(@TempDir Path folder) throws Exception {
-        assertThat(filesOfPostgresWithAnErasedText(folder)).allMatch(file -> file.startsWith("pg_wal"));
+        assertThat(filesOfPostgresWithAnErasedText(folder, MirrorTest::command))
+                .allMatch(file -> file.startsWith("pg_wal"));
     }
 
     @Test
     @Tag("long")
-    @ExpectedToFail(value = "bug-k-94: no client can overwrite the server's log", withExceptions = AssertionError.class)
     void andItsLog(@TempDir Path folder) throws Exception {
-        assertThat(filesOfPostgresWithAnErasedText(folder)).isEmpty();
+        assertThat(filesOfPostgresWithAnErasedText(folder, MirrorTest::commandWithoutTexts))
+                .isEmpty();
+    }
+
+    @Test
+    @Tag("long")
+    void postgresHasTextsOnlyWhileTheyAreAskedForAndSqliteAlways(@TempDir Path folder) throws Exception {
+        try (var server = new PostgresServer();
+                var network = new SmallNetwork(folder, true)) {
+            var tables = new MirroredTables(server.address());
+            var file = new MirroredTables(folder.resolve("books.db").toString());
+            String texts = "select text from posts order by post";
+            network.succeeds("space post 0 kept --as alice");
+            network.succeeds("space post 0 regretted --as alice");
+            network.succeeds(command(tables) + " --once");
+            assertThat(tables.rows(texts)).containsExactly("kept", "regretted");
+
+            network.succeeds(commandWithoutTexts(tables) + " --once");
+            assertThat(tables.rows(texts)).containsExactly("null", "null");
+            network.succeeds("space erase 1 --as alice");
+            network.succeeds("space post 0 later --as alice");
+            network.succeeds(commandWithoutTexts(tables) + " --once");
+            assertThat(tables.rows(texts)).containsExactly("null", "null", "null");
+
+            network.succeeds(command(tables) + " --once");
+            network.succeeds(commandWithoutTexts(file) + " --once");
+            assertThat(tables.rows(texts))
+                    .containsExactly("kept", "null", "later")
+                    .isEqualTo(file.rows(texts));
+        }
     }
 
     /** The mirror's user owns the database, and is a superuser only where somebody's view is in the way. */
@@ -129,10 +158,11 @@ class MirrorTest {
         }
     }
 
-    private static List<Path> filesOfPostgresWithAnErasedText(Path folder) throws IOException {
+    private static List<Path> filesOfPostgresWithAnErasedText(Path folder, Function<MirroredTables, String> command)
+            throws IOException {
         try (var server = new PostgresServer();
                 var network = new SmallNetwork(folder, true)) {
-            String once = command(new MirroredTables(server.address())) + " --once";
+            String once = command.apply(new MirroredTables(server.address())) + " --once";
             network.succeeds("space post 0 kept --as alice");
             network.succeeds(once);
             network.succeeds("space post 0 regretted --as alice");
@@ -317,6 +347,10 @@ class MirrorTest {
     }
 
     private static String command(MirroredTables tables) {
+        return commandWithoutTexts(tables) + " --texts";
+    }
+
+    private static String commandWithoutTexts(MirroredTables tables) {
         return "mirror --coop 0 --as operator0 --to " + tables.address();
     }
 

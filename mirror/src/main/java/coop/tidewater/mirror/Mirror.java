@@ -19,13 +19,22 @@ public final class Mirror {
 
     private static final Duration RECONNECT_DELAY = Duration.ofSeconds(2);
 
-    /** @param onTrouble hears, on any thread, of what has failed and will be tried again */
+    /**
+     * @param wantsTexts whether posts' texts are stored even in a database that cannot wholly erase them
+     * @param onTrouble hears, on any thread, of what has failed and will be tried again
+     */
     public record Setup(
             LedgerClient client,
             MirrorScope scope,
             DatabaseAddress database,
+            boolean wantsTexts,
             Notifier notifier,
-            Consumer<Exception> onTrouble) {}
+            Consumer<Exception> onTrouble) {
+        /** No client can overwrite PostgreSQL's write-ahead log. */
+        boolean keepsTexts() {
+            return wantsTexts || database instanceof DatabaseAddress.Sqlite;
+        }
+    }
 
     private final Setup setup;
     private final String writer = UUID.randomUUID().toString();

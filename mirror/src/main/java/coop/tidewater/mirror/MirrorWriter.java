@@ -43,7 +43,7 @@ final class MirrorWriter implements AutoCloseable {
         this.onFailure = onFailure;
         this.refreshes = new RefreshQueue(database, onFailure);
         this.notices = setup.notifier().noticesIn(database);
-        this.spaces = new SpaceRows(client, database, refreshes);
+        this.spaces = new SpaceRows(client, database, refreshes, setup.keepsTexts());
         this.accounts = new AccountRows(client, setup.scope(), database, refreshes, notices, spaces);
         this.claims = new ClaimRows(client, database, refreshes, accounts);
         this.awaitsFirstRoll = cursor.isNew();

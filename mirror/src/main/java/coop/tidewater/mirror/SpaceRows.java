@@ -23,22 +23,48 @@ final class SpaceRows {
     private static final int POSTS_PER_READ = 64;
     private static final int BYTES_PER_READ = 64 << 10;
 
+    /** Among the erasures, beside the marks of {@link Database}: all texts are left out. */
+    private static final long ALL_TEXTS = -3;
+
     private final LedgerClient client;
     private final Database database;
     private final RefreshQueue refreshes;
+    private final boolean keepsTexts;
 
     /** By space. All up to that post are written, or asked for. */
     private final Map<Long, Long> newestPosts = new HashMap<>();
 
-    SpaceRows(LedgerClient client, Database database, RefreshQueue refreshes) {
+    SpaceRows(LedgerClient client, Database database, RefreshQueue refreshes, boolean keepsTexts) {
+        this.keepsTexts = keepsTexts;
         this.client = client;
         this.database = database;
         this.refreshes = refreshes;
+        if (keepsTexts) {
+            fetchTextsThatWereLeftOut();
+        } else {
+            leaveTextsOut();
+        }
         database.select(
                         "select space, coalesce(newest_post, ?) from spaces",
                         row -> Map.entry(row.getLong(1), row.getLong(2)),
                         Post.NONE)
                 .forEach(row -> newestPosts.put(row.getKey(), row.getValue()));
+    }
+
+    private void leaveTextsOut() {
+        if (database.run("insert into erasures values (?) on conflict do nothing", ALL_TEXTS) > 0
+                && database.run("update posts set text = null where text is not null") > 0) {
+            database.noteErasure();
+        }
+    }
+
+    private void fetchTextsThatWereLeftOut() {
+        if (database.run("delete from erasures where post = ?", ALL_TEXTS) > 0) {
+            database.run("delete from posts");
+            database.run("update spaces set newest_post = null");
+            database.select("select space from spaces", row -> row.getLong(1))
+                    .forEach(space -> refreshes.ask(new Refresh(Refresh.Of.SPACE, space)));
+        }
     }
 
     void follow(long space) {
@@ -112,7 +138,10 @@ final class SpaceRows {
             for (int bytes = 0;
                     next > known && later.isEmpty() && posts.size() < POSTS_PER_READ && bytes < BYTES_PER_READ; ) {
                 try {
-                    posts.add(read(new Query.OfPost(next)));
+                    posts.add(
+                            keepsTexts
+                                    ? read(new Query.OfPost(next))
+                                    : new WholePost(next, read(new Query.OfPostRecord(next)), new byte[0]));
                     bytes += posts.getLast().body().length;
                     next = posts.getLast().post().previous();
                 } catch (CompletionException unavailable) {

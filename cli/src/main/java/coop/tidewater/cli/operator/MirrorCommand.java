@@ -67,6 +67,15 @@ public final class MirrorCommand implements Task {
                     "The key that reads a private network. For a co-op, one in your node's trusted-readers, or an operator's.")
     private @Nullable String reader;
 
+    // Lets SQL search posts in PostgreSQL. It is off because the server's write-ahead log keeps a text after its author
+    // has
+    // erased it. Turn it on if your members accept that. Journal bug-k-94.
+    @Option(
+            names = "--texts",
+            description =
+                    "Store posts' texts in PostgreSQL too, whose log can keep them after an erasure. SQLite always has them.")
+    private boolean wantsTexts;
+
     @Option(names = "--once", description = "Catch up, and exit.")
     private boolean isOnce;
 
@@ -130,7 +139,8 @@ public final class MirrorCommand implements Task {
                 session.card(0); // Fails if the nodes prove only old answers.
             }
             var mirror = new Mirror(
-                    new Mirror.Setup(session.client(), scope, database, notifier, this::note), forgetsWebhooks);
+                    new Mirror.Setup(session.client(), scope, database, wantsTexts, notifier, this::note),
+                    forgetsWebhooks);
             mirror.absentWebhooks()
                     .forEach(name -> home.warn("the calls of the webhook " + name
                             + " are kept until it is given again. To drop them, add --forget-webhooks"));

@@ -102,7 +102,7 @@ create table posts (
   space bigint not null,
   author bigint not null,
   time timestamptz not null,
-  text text                        -- null once it is erased
+  text text                        -- null once it is erased, and in PostgreSQL without --texts
 );
 create index posts_by_space on posts (space, post);
 

@@ -19,6 +19,7 @@ import coop.tidewater.node.api.privacy.Permissions;
 import coop.tidewater.node.api.privacy.Privacy;
 import coop.tidewater.node.api.read.Reads;
 import coop.tidewater.node.api.request.Terms;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
@@ -45,6 +46,7 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.records.RecordWrite;
 import coop.tidewater.protocol.records.SpaceRecord;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.tree.Sorts;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.host.AdmissionPolicy;
@@ -69,6 +71,7 @@ import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -621,12 +624,31 @@ class PrivateDoorTest {
                 .map(leaf -> leaf.record().length)
                 .containsExactly(Hash.BYTES, PublicKey.BYTES + 3);
         assertThat(Stream.of(null, passOf(ANN, KEY), passOf(BEN, KEY))
-                        .map(pass -> oldCardFor(Optional.ofNullable(pass), BEN)))
+                        .map(pass -> oldCardFor(node, Optional.ofNullable(pass), BEN)))
                 .containsExactly("NO_PASS", "FORBIDDEN", "shown");
-        assertThat(oldCardFor(Optional.empty(), 1L << 40)).isEqualTo("shown");
+        assertThat(oldCardFor(node, Optional.empty(), 1L << 40)).isEqualTo("shown");
     }
 
-    private String oldCardFor(Optional<Pass> pass, long account) {
+    @Test
+    void forHalfAYearAfterAnUpgradeOldLibrariesStillGetItWithAMembersPass() throws IOException {
+        try (var old = ScriptedNode.inVersion(Version.THIRD)) {
+            Supplier<List<String>> forAStrangerAndAPayer = () -> Stream.of(null, passOf(ANN, KEY))
+                    .map(pass -> oldCardFor(old, Optional.ofNullable(pass), BEN))
+                    .toList();
+            assertThat(forAStrangerAndAPayer.get()).containsExactly("shown", "shown");
+            old.endEpochBy(new Change.Upgrade(Version.newest(), 0));
+
+            old.timeMillis += Duration.ofDays(180).toMillis() - 1;
+            old.order(List.of(old.payment(ANN)));
+            assertThat(forAStrangerAndAPayer.get()).containsExactly("NO_PASS", "shown");
+
+            old.timeMillis += 1;
+            old.order(List.of(old.payment(ANN)));
+            assertThat(forAStrangerAndAPayer.get()).containsExactly("NO_PASS", "FORBIDDEN");
+        }
+    }
+
+    private static String oldCardFor(ScriptedNode node, Optional<Pass> pass, long account) {
         var permissions = new Permissions(node.ledger, 0, PRIVATE);
         var query = new Query.OfCard(account);
         Response screened = pass.map(permissions::relayed)

@@ -23,6 +23,7 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -136,6 +137,7 @@ final class ScriptedNode implements Host, AutoCloseable {
     /** The same, and it was founded with so many posts. */
     static ScriptedNode keepingLittleOf(int posts) throws IOException {
         return new ScriptedNode(
+                Version.newest(),
                 8,
                 posts,
                 Optional.empty(),
@@ -161,10 +163,24 @@ final class ScriptedNode implements Host, AutoCloseable {
             Store store,
             Executor diskThread)
             throws IOException {
-        this(members, 1, tls, budget, cadence, historyBytes, store, diskThread);
+        this(Version.newest(), members, 1, tls, budget, cadence, historyBytes, store, diskThread);
+    }
+
+    static ScriptedNode inVersion(int version) throws IOException {
+        return new ScriptedNode(
+                version,
+                8,
+                1,
+                Optional.empty(),
+                ApiBudget.withAnyUplink(),
+                Cadence.STANDARD,
+                Ledger.KEEP_ALL_HISTORY,
+                new MemoryStore(),
+                Runnable::run);
     }
 
     private ScriptedNode(
+            int version,
             int members,
             int posts,
             Optional<NodeConfig.Tls> tls,
@@ -182,6 +198,7 @@ final class ScriptedNode implements Host, AutoCloseable {
             IntStream.range(0, posts).forEach(_ -> founding.addPost(SQUARE, 0, "first".getBytes(UTF_8)));
             var roster = new Roster(
                     0,
+                    version,
                     IntStream.range(0, 4).mapToObj(id -> candidate(id).seat()).toList());
             ledger = Ledger.open(
                     founding.finish("test", roster, Genesis.Discipline.STANDARD),
@@ -315,9 +332,11 @@ final class ScriptedNode implements Host, AutoCloseable {
 
     /** Ends the epoch. */
     void admitAnotherSeat() {
-        int seats = ledger.roster().size();
+        endEpochBy(new Change.Admit(candidate(ledger.roster().size())));
+    }
+
+    void endEpochBy(Change change) {
         long proposal = ledger.governance().proposalCount();
-        var change = new Change.Admit(candidate(seats));
         var actions = new ArrayList<>(List.of(sign(members, new Operation.Propose(change))));
         IntStream.range(1, 4).forEach(id -> actions.add(sign(members + id, new Operation.Approve(proposal, change))));
         actions.add(sign(members, new Operation.Enact(proposal, change)));
