@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.state;
 
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PackedHashes;
 import coop.tidewater.protocol.proof.StateProof;
 import java.util.List;
 import java.util.Optional;
@@ -34,8 +35,8 @@ final class NewestPosts {
         Optional<PostReader.Found> fresh = read.get();
         fresh.filter(found -> found.body().length <= MAX_BODY_BYTES).ifPresent(found -> {
             List<Hash> path = found.leaf().path();
-            List<Hash> inPage =
-                    List.copyOf(path.subList(0, path.size() - page.path().size()));
+            List<Hash> inPage = PackedHashes.joining(
+                    path.subList(0, path.size() - page.path().size()), List.of());
             bySpace.set(place, new Kept(post, page.root(), found.leaf().record(), inPage, found.body()));
         });
         return fresh;

@@ -1,6 +1,10 @@
 package coop.tidewater.ledger.tree;
 
+import coop.tidewater.protocol.crypto.Hash;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -15,6 +19,7 @@ public final class Cells {
     /** So cells of whole cache lines fill whole huge pages. */
     private static final int OFF_HEAP_CHUNK_BITS = 15;
 
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
     private final int widthBytes;
@@ -65,6 +70,15 @@ public final class Cells {
 
     public void read(long cell, int offset, byte[] into, int start, int length) {
         chunkOf(cell).get(placeOf(cell) + offset, into, start, length);
+    }
+
+    /** By plain loads, which unlike a bulk copy let the processor run ahead. */
+    void readHash(long cell, int offset, byte[] into, int start) {
+        ByteBuffer chunk = chunkOf(cell);
+        int place = placeOf(cell) + offset;
+        for (int word = 0; word < Hash.BYTES; word += Long.BYTES) {
+            WORD.set(into, start + word, chunk.getLong(place + word));
+        }
     }
 
     public void write(long cell, int offset, byte[] from, int start, int length) {

@@ -2,10 +2,8 @@ package coop.tidewater.ledger.tree;
 
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.wire.Decoder;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** The nodes that one block has overwritten in a tree. Readers may search it while it is being filled. */
@@ -46,12 +44,14 @@ final class OldNodes {
         }
     }
 
-    Optional<Hash> find(int level, long index) {
+    /** Whether the block has overwritten that node. If so, it copies the old hash. */
+    boolean copy(int level, long index, byte[] into, int start) {
         Nodes part = parts.get(partOf(level, index));
         int place = part == null ? -1 : placeOf(index, part.indexes);
-        return place < 0
-                ? Optional.empty()
-                : Optional.of(Hash.decode(new Decoder(part.hashes, place * Hash.BYTES, Hash.BYTES)));
+        if (place >= 0) {
+            System.arraycopy(part.hashes, place * Hash.BYTES, into, start, Hash.BYTES);
+        }
+        return place >= 0;
     }
 
     /** Near the root, a block changes every node. */

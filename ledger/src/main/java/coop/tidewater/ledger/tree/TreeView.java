@@ -5,7 +5,6 @@ import coop.tidewater.protocol.crypto.Merkle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 
 /** One version of an RFC 6962 tree. The leaves are level 0. */
@@ -37,19 +36,23 @@ public interface TreeView {
 
     /** The part of a leaf's path from that level up. */
     default List<Hash> pathFrom(int firstLevel, long index) {
-        return pathFrom(firstLevel, index, level -> node(level, (index >>> level) ^ 1));
-    }
-
-    default List<Hash> pathFrom(int firstLevel, long index, IntFunction<Hash> siblingAt) {
-        Objects.checkIndex(index, size());
-        int rootLevel = rootLevel();
-        var path = new ArrayList<Hash>(rootLevel);
-        for (int level = firstLevel; level < rootLevel; level++) {
-            if (((index >>> level) ^ 1) < width(level)) {
-                path.add(siblingAt.apply(level));
-            }
+        var path = new ArrayList<Hash>();
+        for (long rest = levelsWithSiblings(firstLevel, index); rest != 0; rest &= rest - 1) {
+            int level = Long.numberOfTrailingZeros(rest);
+            path.add(node(level, (index >>> level) ^ 1));
         }
         return path;
+    }
+
+    /** A bit for each level from that one up on which the leaf's path has a hash. */
+    default long levelsWithSiblings(int firstLevel, long index) {
+        long last = size() - 1;
+        Objects.checkIndex(index, last + 1);
+        long levels = 0;
+        for (int level = firstLevel; last >>> level > 0; level++) {
+            levels |= ((index >>> level) ^ 1) <= last >>> level ? 1L << level : 0;
+        }
+        return levels;
     }
 
     /** The roots of the subtrees of 2^level leaves, of which the last may have fewer. */

@@ -1,6 +1,7 @@
 package coop.tidewater.ledger.tree;
 
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PackedHashes;
 import java.lang.invoke.VarHandle;
 import java.util.Deque;
 import java.util.List;
@@ -28,42 +29,37 @@ public final class VersionedTree {
         /** The tree is read first: if the writer was at that node meanwhile, the log has it. */
         @Override
         public Hash node(int level, long index) {
-            Hash newest = applied.node(level, index);
+            byte[] hash = applied.nodeBytes(level, index);
             VarHandle.loadLoadFence();
             for (OldNodes block : undoLog) {
-                Optional<Hash> old = block.find(level, index);
-                if (old.isPresent()) {
-                    return old.get();
+                if (block.copy(level, index, hash, 0)) {
+                    break;
                 }
             }
-            return newest;
+
+            return Hash.at(hash, 0);
         }
 
         /** The same for a whole path, which searches each block only where that can have changed it. */
         @Override
         public List<Hash> pathFrom(int firstLevel, long index) {
-            var siblings = new Hash[Long.SIZE];
-            long unsettled = 0;
-            for (int level = firstLevel; level < rootLevel(); level++) {
-                if (((index >>> level) ^ 1) < width(level)) {
-                    siblings[level] = applied.node(level, (index >>> level) ^ 1);
-                    unsettled |= 1L << level;
-                }
-            }
+            long siblings = levelsWithSiblings(firstLevel, index);
+            byte[] path = applied.readSiblings(siblings, index);
+            long unsettled = siblings;
+
             VarHandle.loadLoadFence();
             for (OldNodes block : undoLog) {
                 for (long levels = unsettled & (-1L << block.lowestLevelOnPathOf(index));
                         levels != 0;
                         levels &= levels - 1) {
                     int level = Long.numberOfTrailingZeros(levels);
-                    Optional<Hash> old = block.find(level, (index >>> level) ^ 1);
-                    if (old.isPresent()) {
-                        siblings[level] = old.get();
+                    int start = Long.bitCount(siblings & ~(-1L << level)) * Hash.BYTES;
+                    if (block.copy(level, (index >>> level) ^ 1, path, start)) {
                         unsettled ^= 1L << level;
                     }
                 }
             }
-            return pathFrom(firstLevel, index, level -> siblings[level]);
+            return new PackedHashes(path, Long.bitCount(siblings));
         }
     };
 

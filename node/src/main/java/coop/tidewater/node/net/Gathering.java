@@ -17,7 +17,7 @@ public final class Gathering implements SelectStrategy {
         setPeriod(period);
     }
 
-    void setPeriod(Duration period) {
+    public void setPeriod(Duration period) {
         periodNanos = period.toNanos();
     }
 

@@ -14,7 +14,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A model of devices at a door that is two thirds full. Three requests in turn stand for a connection's flights. A device opens
@@ -44,7 +43,6 @@ class HandshakeStormTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bug-k-63: each flight waits behind all newcomers", withExceptions = AssertionError.class)
     void andOneOfFiveSeconds() {
         assertThat(lastWaitAfterAStallOf(5 * SECOND_NANOS)).isLessThan(SECOND_NANOS);
     }

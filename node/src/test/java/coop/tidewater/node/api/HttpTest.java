@@ -125,17 +125,26 @@ class HttpTest extends OverHttp {
         byte[] whole = postBatch("rosters=1", requests);
         byte[] shortened = postBatch("rosters=1&deltas=1", requests);
 
-        var deltas = new ReplyDeltas();
-        var expanded = new Encoder();
         Anchor anchor = node.ledger.certified();
-        for (var in = new Decoder(shortened); in.remaining() > 0; ) {
-            Frame frame = Frame.decode(in, anchor);
-            (frame instanceof Frame.Delta delta ? deltas.expand(delta, anchor) : frame).encode(expanded);
-        }
-        assertThat(expanded.toBytes()).isEqualTo(whole);
+        assertThat(expandedFrames(shortened, anchor))
+                .hasSize(requests.size() + 1)
+                .containsExactlyInAnyOrderElementsOf(expandedFrames(whole, anchor));
+
         assertThat(shortened.length).isLessThan(whole.length / 2);
         assertThatThrownBy(() -> new ReplyDeltas().expand(new Frame.Delta(0, 1, 0, 1, new byte[0]), anchor))
                 .isInstanceOf(MalformedException.class);
+    }
+
+    private static List<String> expandedFrames(byte[] stream, Anchor anchor) {
+        var deltas = new ReplyDeltas();
+        var frames = new ArrayList<String>();
+        for (var in = new Decoder(stream); in.remaining() > 0; ) {
+            Frame frame = Frame.decode(in, anchor);
+            var expanded = new Encoder();
+            (frame instanceof Frame.Delta delta ? deltas.expand(delta, anchor) : frame).encode(expanded);
+            frames.add(HexFormat.of().formatHex(expanded.toBytes()));
+        }
+        return frames;
     }
 
     private byte[] postBatch(String query, List<Request> requests) throws Exception {

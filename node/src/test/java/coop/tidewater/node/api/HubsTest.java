@@ -3,8 +3,11 @@ package coop.tidewater.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.node.api.fair.Source;
+import coop.tidewater.node.api.http.NettyThread;
+import coop.tidewater.node.api.request.TrafficClass.Weight;
 import coop.tidewater.replica.host.FairQueue;
 import coop.tidewater.replica.host.FairShare;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
@@ -44,7 +47,7 @@ class HubsTest {
         var door = new FairQueue<Turn>();
         Source proxy = hub(0, 0);
         Consumer<Boolean> ask = isOfRepeats -> {
-            var turn = new Turn(isOfRepeats, isOfRepeats ? proxy.pathOfRepeats() : proxy.path());
+            var turn = new Turn(isOfRepeats, isOfRepeats ? proxy.path(Weight.OF_RETRIES) : proxy.path());
             door.add(turn.path(), turn);
         };
         Stream.of(false, false, true, true).forEach(ask);
@@ -63,7 +66,8 @@ class HubsTest {
 
     private static Source hub(int prefix, int coop) throws UnknownHostException {
         var source = new Source(
-                new Source.Home(InetAddress.getByAddress(new byte[] {127, 0, (byte) prefix, 1}), System::nanoTime));
+                new Source.Home(InetAddress.getByAddress(new byte[] {127, 0, (byte) prefix, 1}), System::nanoTime),
+                new NettyThread(new EmbeddedChannel().eventLoop(), System::nanoTime));
         source.earned(100_000, coop);
         return source;
     }

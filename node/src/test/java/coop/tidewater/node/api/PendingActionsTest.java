@@ -10,7 +10,6 @@ import coop.tidewater.client.ReadingKeys;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
 import coop.tidewater.ledger.blocks.Receipts;
-import coop.tidewater.node.api.http.NettyThread;
 import coop.tidewater.node.api.privacy.Visitor;
 import coop.tidewater.node.api.request.Asker;
 import coop.tidewater.node.api.request.Ticket;
@@ -34,7 +33,6 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
-import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -135,8 +133,7 @@ class PendingActionsTest {
 
     @Test
     void anActionWhoseReceiptIsOnItsWayIsNotTakenForALoser() throws Exception {
-        var desk = new PendingActions(
-                node.ledger, node, Runnable::run, new NettyThread(new EmbeddedChannel().eventLoop(), node.clock()));
+        var desk = new PendingActions(node.ledger, node, Runnable::run);
         Action action = node.payment(0);
         var asker = new Asker() {
             @Override

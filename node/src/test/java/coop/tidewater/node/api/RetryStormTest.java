@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.node.api.request.Ticket;
 import coop.tidewater.node.api.session.Caller;
+import coop.tidewater.node.api.submit.PendingActions;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.replica.host.AdmissionPolicy;
+import coop.tidewater.replica.host.Submission;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,12 +21,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway's connection to a starved node, in simulated time. Each proof that the node writes takes it a millisecond. */
 class RetryStormTest {
     private static final Request READ = new Request.Read(new Query.OfAccount(0), 0);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final int PROOF_BYTES = 1_000;
+
+    /** As a delta from the one before. */
+    private static final int REFUSAL_BYTES = 8;
 
     private final ScriptedNode node = new ScriptedNode();
     private final OneThreadDoor door = new OneThreadDoor(node);
@@ -79,11 +86,35 @@ class RetryStormTest {
 
     /** The fixed client's retries, after a wait of six seconds. The aim is nine tenths of the goodput. */
     @Test
-    @ExpectedToFail(
-            value = "bug-k-53: a connection that is not behind still gets a receipt for each copy",
-            withExceptions = AssertionError.class)
     void aDozenCopiesOfEachActionCostLittleGoodput() {
         assertThat(nanosForReceipts(12)).isLessThan(nanosForReceipts(0) * 10 / 9);
+    }
+
+    @Test
+    void aCopyOfAnActionThatWasRefusedIsServedInFull() {
+        Action payment = node.payment(0);
+        node.admission = AdmissionPolicy.OPEN.unless(Submission.OVERLOADED);
+        assertThat(gateway.ask(new Request.Submit(payment.toItem())))
+                .singleElement()
+                .isInstanceOf(Problem.class);
+        node.admission = AdmissionPolicy.OPEN;
+
+        assertThat(gateway.ask(new Request.Submit(payment.toItem(), true))).isEmpty();
+        assertThat(node.submitted).containsExactly(payment.toItem());
+    }
+
+    @Test
+    void aRetryThatCrossedItsReceiptGetsNoSecondOneButAnotherStreamDoes() {
+        Action paid = node.payment(0);
+        node.order(List.of(paid));
+        var repeat = new Request.Submit(paid.toItem(), true);
+
+        assertThat(gateway.ask(repeat)).singleElement().isInstanceOf(Response.Receipted.class);
+        assertThat(gateway.ask(repeat)).containsExactly(PendingActions.ON_ITS_WAY);
+        assertThat(new Gateway().ask(repeat)).singleElement().isInstanceOf(Response.Receipted.class);
+        assertThat(gateway.ask(new Request.Submit(paid.toItem())))
+                .singleElement()
+                .isInstanceOf(Response.Receipted.class);
     }
 
     @Test
@@ -92,33 +123,51 @@ class RetryStormTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-k-42: it retries faster than it reads, and every copy is owed an answer",
-            withExceptions = AssertionError.class)
     void andForTenSeconds() {
         assertThat(unansweredAMinuteAfterAStallOf(10)).isZero();
     }
 
-    /** It begins 5 reads a second and takes in 10 answers. Like the fixed client, it asks four more times in every 2 s without one. */
+    /**
+     * It begins 5 reads a second, and takes in the bytes of 10 proofs. Like the fixed client, it asks four more times in every 2 s without
+     * a value. Whatever it has not taken in is unsent at the node.
+     */
     private int unansweredAMinuteAfterAStallOf(int seconds) {
-        var unanswered = new ArrayList<Integer>();
-        var inSocket = new ArrayDeque<Integer>();
+        var unanswered = new ArrayList<Long>();
+        var inSocket = new ArrayDeque<Answer>();
         for (int second = 0; second < seconds + 60; second++) {
-            var asked = new ArrayList<Integer>();
-            for (int read : unanswered) {
+            door.nowNanos = Math.max(door.nowNanos, TimeUnit.SECONDS.toNanos(second));
+            var asked = new ArrayList<Long>();
+            for (long read : unanswered) {
                 asked.addAll(Collections.nCopies((second - read / 5) % 2 == 0 ? 4 : 0, read));
             }
-            for (int read = 5 * second; read < 5 * (second + 1); read++) {
+            for (long read = 5L * second; read < 5L * (second + 1); read++) {
                 asked.add(read);
                 unanswered.add(read);
             }
-            gateway.send(Collections.nCopies(asked.size(), READ));
-            inSocket.addAll(asked.subList(0, gateway.awaitAnswers().size()));
-            for (int taken = 0; taken < 10 && second >= seconds && !inSocket.isEmpty(); taken++) {
-                unanswered.remove(inSocket.remove());
+            gateway.send(asked.stream()
+                    .<Request>map(read -> new Request.Read(new Query.OfAccount(read), 0))
+                    .toList());
+            assertThat(gateway.awaitAnswers()).hasSameSizeAs(asked);
+            inSocket.addAll(gateway.written);
+            for (long room = second < seconds ? 0 : 10 * PROOF_BYTES;
+                    !inSocket.isEmpty() && room >= inSocket.element().bytes(); ) {
+                Answer next = inSocket.remove();
+                room -= next.bytes();
+                if (next.response instanceof Response.Value
+                        && next.request instanceof Request.Read(Query.OfAccount(long read), long _)) {
+                    unanswered.remove(Long.valueOf(read));
+                }
             }
+            gateway.unsentBytes = inSocket.stream().mapToLong(Answer::bytes).sum();
+            gateway.caller.update();
         }
         return unanswered.size();
+    }
+
+    private record Answer(Request request, Response response) {
+        long bytes() {
+            return response instanceof Problem ? REFUSAL_BYTES : PROOF_BYTES;
+        }
     }
 
     private long nanosForReceipts(int copies) {
@@ -134,7 +183,8 @@ class RetryStormTest {
     }
 
     private final class Gateway extends OneThreadDoor.Wire {
-        private final List<Response> answers = new ArrayList<>();
+
+        private final List<Answer> written = new ArrayList<>();
         private final Caller caller = door.connect(this);
 
         Gateway() {
@@ -156,14 +206,14 @@ class RetryStormTest {
         }
 
         List<Response> awaitAnswers() {
-            answers.clear();
+            written.clear();
             door.runUntilIdle();
-            return List.copyOf(answers);
+            return written.stream().map(Answer::response).toList();
         }
 
         @Override
         public void write(Ticket ticket, Response response) {
-            answers.add(response);
+            written.add(new Answer(ticket.request(), response));
             door.nowNanos += response instanceof Response.Proved ? TimeUnit.MILLISECONDS.toNanos(1) : 0;
         }
     }

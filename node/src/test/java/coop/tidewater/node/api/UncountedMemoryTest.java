@@ -139,10 +139,12 @@ class UncountedMemoryTest {
     @Test
     void aJobIsLetGoWhenItsConnectionClosesThoughItsTurnIsFarOff() throws Exception {
         var loop = new DefaultEventLoop();
-        var scheduler = new FairScheduler(new NettyThread(loop, System::nanoTime), _ -> {}, 0);
+        var scheduler = new FairScheduler(System::nanoTime, _ -> {}, 0);
         WeakReference<Source> closed = loop.submit(() -> {
-                    var source = new Source(new Source.Home(InetAddress.getLoopbackAddress(), System::nanoTime));
-                    scheduler.schedule(source, () -> 0, () -> {});
+                    var source = new Source(
+                            new Source.Home(InetAddress.getLoopbackAddress(), System::nanoTime),
+                            new NettyThread(loop, System::nanoTime));
+                    scheduler.schedule(source, source.path(), () -> 0, () -> {});
                     source.cancelJobs();
                     return new WeakReference<>(source);
                 })

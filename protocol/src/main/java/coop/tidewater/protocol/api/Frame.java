@@ -81,12 +81,11 @@ public sealed interface Frame {
     record Delta(long tag, int kind, int sameStart, int sameEnd, byte[] middle) implements Frame {
         @Override
         public void encode(Encoder out) {
-            out.octet(6)
-                    .varint(tag)
-                    .varint(kind)
-                    .varint(sameStart)
-                    .varint(sameEnd)
-                    .bytes(middle);
+            begin(tag, kind, sameStart, sameEnd, out).bytes(middle);
+        }
+
+        static Encoder begin(long tag, int kind, int sameStart, int sameEnd, Encoder out) {
+            return out.octet(6).varint(tag).varint(kind).varint(sameStart).varint(sameEnd);
         }
     }
 
@@ -177,7 +176,11 @@ public sealed interface Frame {
     record Reply(long tag, Response response) implements Frame {
         @Override
         public void encode(Encoder out) {
-            response.encode(out.octet(4).varint(tag));
+            response.encode(begin(tag, out));
+        }
+
+        static Encoder begin(long tag, Encoder out) {
+            return out.octet(4).varint(tag);
         }
     }
 }

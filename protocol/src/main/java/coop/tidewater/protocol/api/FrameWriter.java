@@ -92,8 +92,11 @@ public final class FrameWriter {
 
     public void write(long tag, Response response, Encoder out) {
         preambleOf(response).accept(out);
-        var reply = new Frame.Reply(tag, response);
-        (deltas == null ? reply : deltas.shorten(reply)).encode(out);
+        if (deltas == null) {
+            new Frame.Reply(tag, response).encode(out);
+        } else {
+            deltas.write(tag, response, out);
+        }
     }
 
     /** Empty if one part would do. All parts must be written before any of another reply. */

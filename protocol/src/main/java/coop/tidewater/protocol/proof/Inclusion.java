@@ -4,6 +4,7 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Merkle;
+import coop.tidewater.protocol.crypto.PackedHashes;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
@@ -24,6 +25,6 @@ public record Inclusion(Hash actionId, long position, Outcome outcome, List<Hash
     public void encode(Encoder out) {
         actionId.encode(out);
         outcome.encode(out.varint(position));
-        out.list(path, Hash::encode);
+        PackedHashes.encode(path, out);
     }
 }

@@ -1,6 +1,7 @@
 package coop.tidewater.protocol.proof;
 
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PackedHashes;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -25,7 +26,7 @@ public record StateProof(StateSummary summary, List<Leaf> leaves, byte[] body) {
         }
 
         void encode(Encoder out) {
-            out.bytes(record).list(path, Hash::encode);
+            PackedHashes.encode(path, out.bytes(record));
         }
     }
 

@@ -14,8 +14,8 @@ import coop.tidewater.node.api.session.Caller;
 import coop.tidewater.protocol.api.NodeStatus;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -29,7 +29,7 @@ public final class ExplorerApi {
     private final Host host;
     private final FairScheduler scheduler;
     private final GraphPicture picture;
-    private final List<Feed> restingFeeds = new ArrayList<>();
+    private final Queue<Feed> restingFeeds = new ConcurrentLinkedQueue<>();
     private final FeedLane kept;
     private final FeedLane archived;
 
@@ -93,11 +93,11 @@ public final class ExplorerApi {
         }
     }
 
-    /** On the I/O thread, a few times a second. */
+    /** A few times a second, by one thread. */
     public void review() {
-        List<Feed> feeds = List.copyOf(restingFeeds);
-        restingFeeds.clear();
-        feeds.forEach(this::follow);
+        for (int count = restingFeeds.size(); count > 0; count--) {
+            restingFeeds.remove().resume();
+        }
     }
 
     long nowMillis() {

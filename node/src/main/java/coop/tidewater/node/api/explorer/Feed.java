@@ -93,6 +93,10 @@ final class Feed {
         return false;
     }
 
+    void resume() {
+        caller.thread().post(() -> gallery.follow(this));
+    }
+
     void close() {
         caller.close();
     }

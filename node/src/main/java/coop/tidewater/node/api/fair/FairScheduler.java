@@ -1,5 +1,6 @@
 package coop.tidewater.node.api.fair;
 
+import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.replica.host.FairQueue;
 import coop.tidewater.replica.host.FairShare;
 import coop.tidewater.replica.host.TokenBucket;
@@ -11,8 +12,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the time of one resource among {@link Source}s: a pool of threads, the I/O thread itself, or the uplink. Each
- * job is charged what it turned out to take, so no list of prices can be out of date. Only the I/O thread calls it.
+ * Divides the time of one resource among {@link Source}s: a pool of threads, an I/O thread, or the uplink. Each
+ * job is charged what it turned out to take, so no list of prices can be out of date. Each source calls it on its own I/O thread, so all
+ * connections stand in one queue for what they share. No job runs under its lock.
  */
 public final class FairScheduler {
     /** The I/O thread looks at its sockets again after running jobs for this long. */
@@ -29,6 +31,7 @@ public final class FairScheduler {
         private final int slots;
         private final Supplier<CompletableFuture<Long>> work;
         private final Runnable then;
+        private boolean isWaiting = true;
 
         private Job(
                 Source source, List<FairShare> path, int slots, Supplier<CompletableFuture<Long>> work, Runnable then) {
@@ -39,13 +42,17 @@ public final class FairScheduler {
             this.then = then;
         }
 
-        /** It must be waiting still. */
         void cancel() {
-            waiting.withdraw(path, this);
+            synchronized (FairScheduler.this) {
+                if (isWaiting) {
+                    isWaiting = false;
+                    waiting.withdraw(path, this);
+                }
+            }
         }
     }
 
-    private final IoThread loop;
+    private final DoorClock clock;
     private final @Nullable Executor pool;
     private final FairQueue<Job> waiting = new FairQueue<>();
     private final TokenBucket ration = new TokenBucket();
@@ -54,122 +61,152 @@ public final class FairScheduler {
     private int freeSlots;
     private boolean isDispatchDue;
 
-    /** For jobs that run on the I/O thread. */
-    public FairScheduler(IoThread loop) {
-        this(loop, null, 1);
+    /** For jobs that run on an I/O thread: on that of their sources, if all have the same. */
+    public FairScheduler(DoorClock clock) {
+        this(clock, null, 1);
     }
 
     /** @param slots no job begins while those in the pool take this many */
-    public FairScheduler(IoThread loop, @Nullable Executor pool, int slots) {
-        this.loop = loop;
+    public FairScheduler(DoorClock clock, @Nullable Executor pool, int slots) {
+        this.clock = clock;
         this.pool = pool;
         this.freeSlots = slots;
     }
 
     /** From now on its jobs get only this part of the time, however many there are. */
-    public FairScheduler rationedTo(double shareOfTime) {
+    public synchronized FairScheduler rationedTo(double shareOfTime) {
         share = shareOfTime;
         return this;
     }
 
     /** For jobs that use up something other than time. None begins while that says to wait. */
-    public FairScheduler pausedBy(LongSupplier nanos) {
+    public synchronized FairScheduler pausedBy(LongSupplier nanos) {
         pauseNanos = nanos;
         return this;
     }
 
     /**
      * @param work returns the nanoseconds that it is to be charged beyond those that it ran for
-     * @param then runs on the I/O thread after the work. Neither runs if the source's connection closes first.
+     * @param then runs on the source's thread after the work. Neither runs if the source's connection closes first.
      */
-    public void schedule(Source source, LongSupplier work, Runnable then) {
-        schedule(source, source.path(), 1, () -> CompletableFuture.completedFuture(work.getAsLong()), then);
+    public void schedule(Source source, List<FairShare> path, LongSupplier work, Runnable then) {
+        schedule(source, path, 1, () -> CompletableFuture.completedFuture(work.getAsLong()), then);
     }
 
     /**
-     * @param slots how many it takes. A short job must take few, since a slot is refilled only when the I/O thread next wakes
+     * @param slots how many it takes. A short job must take few, since a slot is refilled only when an I/O thread next wakes
      * @param work in a pool it may end later, and keeps its slots until then
      */
-    public void schedule(
+    public synchronized void schedule(
             Source source, List<FairShare> path, int slots, Supplier<CompletableFuture<Long>> work, Runnable then) {
         var job = new Job(source, path, slots, work, then);
         source.jobs.add(job);
         waiting.add(job.path, job);
-        dispatchSoon();
+        dispatchSoon(source.thread);
+    }
+
+    /** Takes that much of the ration, if some is left and nobody waits for it. The caller then needs no turn. */
+    synchronized boolean takesAtOnce(long nanos) {
+        boolean isFree = waiting.isEmpty() && restNanos() == 0;
+        if (isFree) {
+            ration.spend(nanos);
+        }
+        return isFree;
     }
 
     /** For work that could not wait for its turn. */
-    public void charge(Source source, long nanos) {
+    public synchronized void charge(Source source, long nanos) {
         waiting.charge(source.path(), (double) nanos);
     }
 
     /** Never at once: all sockets that are ready must first have had their say, or the first to be read would win. */
-    private void dispatchSoon() {
+    private void dispatchSoon(IoThread thread) {
         if (!isDispatchDue && freeSlots > 0 && !waiting.isEmpty()) {
             isDispatchDue = true;
-            loop.post(this::dispatch);
+            thread.post(() -> dispatch(thread));
         }
     }
 
-    private void dispatch() {
-        long startNanos = loop.clock().nowNanos();
+    private void dispatch(IoThread thread) {
+        long startNanos = clock.nowNanos();
         try {
-            while (freeSlots > 0 && !waiting.isEmpty() && restNanos() == 0) {
-                begin(waiting.remove());
-                if (loop.clock().nowNanos() - startNanos > SLICE_NANOS) {
-                    break;
-                }
+            for (Job job; clock.nowNanos() - startNanos <= SLICE_NANOS && (job = next()) != null; ) {
+                begin(job);
             }
         } finally {
-            isDispatchDue = freeSlots > 0 && !waiting.isEmpty();
-            if (isDispatchDue) {
-                loop.postAfter(restNanos(), this::dispatch);
-            }
+            dispatchAgain(thread);
         }
+    }
+
+    private synchronized void dispatchAgain(IoThread thread) {
+        isDispatchDue = freeSlots > 0 && !waiting.isEmpty();
+        if (isDispatchDue) {
+            thread.postAfter(restNanos(), () -> dispatch(thread));
+        }
+    }
+
+    private synchronized @Nullable Job next() {
+        if (freeSlots <= 0 || waiting.isEmpty() || restNanos() > 0) {
+            return null;
+        }
+        Job job = waiting.remove();
+        job.isWaiting = false;
+        freeSlots -= pool == null ? 0 : job.slots;
+        return job;
     }
 
     private long restNanos() {
         if (share == Double.POSITIVE_INFINITY) {
             return pauseNanos.getAsLong();
         }
-        double balance = ration.refill(loop.clock().nowMillis(), share * NANOS_PER_SECOND, BURST_NANOS);
+        double balance = ration.refill(clock.nowMillis(), share * NANOS_PER_SECOND, BURST_NANOS);
         return balance > 0 ? 0 : Math.max(SLICE_NANOS, (long) (-balance / share));
     }
 
     private void begin(Job job) {
-
-        job.source.jobs.remove(job);
         if (pool == null) {
-            end(job, timed(job).join());
+            long nanos = timed(job).join();
+            if (job.source.thread.isCurrent()) {
+                end(job, nanos);
+            } else {
+                spend(job, nanos); // The next job must not begin on a ration that this one has used up.
+                job.source.thread.post(() -> end(job, 0));
+            }
             return;
         }
-        freeSlots -= job.slots;
         pool.execute(() -> {
             CompletableFuture<Long> spent = CompletableFuture.completedFuture(0L);
             try {
                 spent = timed(job);
             } finally {
-                spent.exceptionally(_ -> 0L)
-                        .thenAccept(nanos -> loop.post(() -> {
-                            freeSlots += job.slots;
-                            dispatchSoon();
-                            end(job, nanos);
-                        }));
+                spent.exceptionally(_ -> 0L).thenAccept(nanos -> job.source.thread.post(() -> end(job, nanos)));
             }
         });
     }
 
     private CompletableFuture<Long> timed(Job job) {
-        long startNanos = loop.clock().nowNanos();
+        long startNanos = clock.nowNanos();
         CompletableFuture<Long> beyond = job.work.get();
-        long ranNanos = loop.clock().nowNanos() - startNanos;
+        long ranNanos = clock.nowNanos() - startNanos;
         return beyond.thenApply(nanos -> nanos + ranNanos);
     }
 
+    /** Its slots are freed last, so that the turn which it asks for next is in the queue when they are given out. */
     private void end(Job job, long workNanos) {
-        long startNanos = loop.clock().nowNanos();
-        job.then.run();
-        long nanos = workNanos + loop.clock().nowNanos() - startNanos;
+        long startNanos = clock.nowNanos();
+        job.source.jobs.remove(job);
+        try {
+            job.then.run();
+        } finally {
+            synchronized (this) {
+                spend(job, workNanos + clock.nowNanos() - startNanos);
+                freeSlots += pool == null ? 0 : job.slots;
+                dispatchSoon(job.source.thread);
+            }
+        }
+    }
+
+    private synchronized void spend(Job job, long nanos) {
         waiting.charge(job.path, (double) nanos);
         ration.spend(nanos);
     }

@@ -1,6 +1,7 @@
 package coop.tidewater.node.api.fair;
 
 import coop.tidewater.node.api.request.DoorClock;
+import coop.tidewater.node.api.request.TrafficClass.Weight;
 import coop.tidewater.node.net.AddressPrefix;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.replica.host.FairShare;
@@ -12,7 +13,7 @@ import java.util.List;
  * Whose turn a connection's requests take, before any signature says whose they are. Everything at the door is divided
  * along one path: among ranks, then address prefixes, then addresses, and behind one address again among ranks and then
  * connections. Addresses are cheap, so it is the rank that keeps a proxy's service when a thousand strangers crowd in, from
- * elsewhere or from behind the same address. Only the I/O thread uses it.
+ * elsewhere or from behind the same address. Only its connection's thread uses it.
  */
 public final class Source {
     private static final double EARNINGS_MEMORY_MILLIS = 60_000;
@@ -20,11 +21,6 @@ public final class Source {
 
     /** A hub whose co-op changed with each receipt would get a new share for each turn, and no weight below that would count. */
     private static final long COOP_KEPT_MILLIS = 10_000;
-
-    /** Under overload nearly all of them are copies of what waits at another node, and there are ten to each first copy. */
-    private static final FairShare HUBS_REPEATS = new FairShare("repeats", 1 / 32.0);
-
-    private static final FairShare FIRST_COPIES = FairShare.equal("first copies");
 
     private static final FairShare ANY_COOP = FairShare.equal("any");
 
@@ -37,19 +33,17 @@ public final class Source {
         HUB(100, 8, 16_384);
 
         final double recentReceipts;
-        final int weight;
+
+        @SuppressWarnings("ImmutableEnumChecker") // Its key is a string.
+        final FairShare share;
 
         /** How many requests may wait to be served before no more are read. */
         public final int window;
 
         Rank(double recentReceipts, int weight, int window) {
             this.recentReceipts = recentReceipts;
-            this.weight = weight;
+            this.share = new FairShare(name(), weight);
             this.window = window;
-        }
-
-        FairShare share() {
-            return new FairShare(name(), weight);
         }
     }
 
@@ -64,14 +58,16 @@ public final class Source {
         }
 
         Rank rank(long nowMillis) {
-            add(0, nowMillis);
+            if (nowMillis != countedMillis) {
+                add(0, nowMillis);
+            }
             return receipts >= Rank.HUB.recentReceipts
                     ? Rank.HUB
                     : receipts >= Rank.MEMBER.recentReceipts ? Rank.MEMBER : Rank.STRANGER;
         }
     }
 
-    /** What the connections from one address have in common. */
+    /** What the connections from one address have in common, on whichever threads they are. */
     public static final class Home {
         public final InetAddress address;
         final DoorClock clock;
@@ -82,7 +78,7 @@ public final class Source {
         private final Earnings earnings = new Earnings();
 
         /** That of a recent receipt. Prefixes are cheap too, so hubs that serve only one co-op have one share between them. */
-        private FairShare coop = ANY_COOP;
+        private volatile FairShare coop = ANY_COOP;
 
         private long coopUntilMillis;
 
@@ -98,21 +94,36 @@ public final class Source {
         }
 
         /** How long its actions now wait to be checked, on the slowest of its connections. */
-        public long doorMillis() {
+        public synchronized long doorMillis() {
             return clock.nowMillis() - doorSeenMillis > DOOR_MEMORY_MILLIS ? 0 : doorMillis;
         }
 
-        public void sawWaitAtTheDoor(long millis) {
+        public synchronized void sawWaitAtTheDoor(long millis) {
             if (millis > 0 && millis >= doorMillis()) {
                 doorMillis = millis;
                 doorSeenMillis = clock.nowMillis();
             }
         }
+
+        private synchronized Rank rank() {
+            return earnings.rank(clock.nowMillis());
+        }
+
+        private synchronized void earned(int receiptCount, int ofCoop) {
+            long nowMillis = clock.nowMillis();
+            if (nowMillis >= coopUntilMillis) {
+                coop = FairShare.equal(ofCoop);
+                coopUntilMillis = nowMillis + COOP_KEPT_MILLIS;
+            }
+            earnings.add(receiptCount, nowMillis);
+        }
     }
 
     public final Home home;
 
-    /** Its work that waits for a turn. */
+    public final IoThread thread;
+
+    /** Its work that has not ended. */
     final List<FairScheduler.Job> jobs = new ArrayList<>(2);
 
     private final FairShare prefix;
@@ -120,25 +131,23 @@ public final class Source {
     private final FairShare connection = FairShare.equal(new Object());
     private final Earnings earnings = new Earnings();
 
-    public Source(Home home) {
+    public Source(Home home, IoThread thread) {
+        this.thread = thread;
         this.home = home;
         this.address = FairShare.equal(home.address);
         this.prefix = FairShare.equal(AddressPrefix.of(home.address));
     }
 
     public List<FairShare> path() {
-        return path(FIRST_COPIES);
+        return path(Weight.FULL);
     }
 
-    public List<FairShare> pathOfRepeats() {
-        return path(home.earnings.rank(nowMillis()) == Rank.HUB ? HUBS_REPEATS : FIRST_COPIES);
-    }
-
-    /** Repeats give way within their co-op's share, and not to another co-op's flood. */
-    private List<FairShare> path(FairShare copies) {
-        Rank ofHome = home.earnings.rank(nowMillis());
+    /** Retries give way within their co-op's share, and not to another co-op's flood. A device has too few to count. */
+    public List<FairShare> path(Weight weight) {
+        Rank ofHome = home.rank();
         FairShare coop = ofHome == Rank.HUB ? home.coop : ANY_COOP;
-        return List.of(ofHome.share(), coop, copies, prefix, address, rank().share(), connection);
+        Weight counted = weight == Weight.OF_RETRIES && ofHome != Rank.HUB ? Weight.FULL : weight;
+        return List.of(ofHome.share, coop, counted.share, prefix, address, rank().share, connection);
     }
 
     public Rank rank() {
@@ -150,12 +159,8 @@ public final class Source {
     }
 
     public void earned(int receiptCount, int coop) {
-        if (nowMillis() >= home.coopUntilMillis) {
-            home.coop = FairShare.equal(coop);
-            home.coopUntilMillis = nowMillis() + COOP_KEPT_MILLIS;
-        }
         earnings.add(receiptCount, nowMillis());
-        home.earnings.add(receiptCount, nowMillis());
+        home.earned(receiptCount, coop);
     }
 
     /** The connection has closed. */

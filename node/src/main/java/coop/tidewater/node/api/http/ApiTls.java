@@ -22,7 +22,7 @@ import java.util.List;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
-/** TLS for clients, by BoringSSL wherever its library loads. A renewed certificate is taken up by the next connection, without a restart. Only the I/O thread asks. */
+/** TLS for clients, by BoringSSL wherever its library loads. A renewed certificate is taken up by the next connection, without a restart. Any thread may ask. */
 public final class ApiTls {
     private static final System.Logger LOG = System.getLogger(ApiTls.class.getName());
 
@@ -47,7 +47,7 @@ public final class ApiTls {
         this.context = load(files);
     }
 
-    public SslContext context() {
+    public synchronized SslContext context() {
         List<Long> version = versionOf(files);
         boolean wasRefused = version.equals(refusedVersion);
         if (!version.equals(loadedVersion)

@@ -12,12 +12,17 @@ import coop.tidewater.protocol.wire.Encoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Sends responses as they come, several to an HTTP chunk or a WebSocket message. */
 final class Chunks implements Responder {
     private static final int CHUNK_BYTES = 64 << 10;
+
+    /** A connection borrows it from its first answer until its flush. Nobody would count a buffer that an idle one kept. */
+    private static final FastThreadLocal<Encoder> SPARE = new FastThreadLocal<>();
 
     interface Format {
         void write(Ticket ticket, Response response, Encoder out);
@@ -35,7 +40,7 @@ final class Chunks implements Responder {
     private final Format format;
     private final Function<ByteBuf, Object> wrap;
     private final Runnable afterLast;
-    private Encoder chunk = new Encoder();
+    private @Nullable Encoder chunk;
     private long remaining;
 
     /** @param afterLast must flush */
@@ -84,7 +89,7 @@ final class Chunks implements Responder {
 
     @Override
     public void write(Ticket ticket, Response response) {
-        format.write(ticket, response, chunk);
+        format.write(ticket, response, chunk());
         written();
     }
 
@@ -92,46 +97,65 @@ final class Chunks implements Responder {
     public Runnable prepare(Ticket ticket, Response response) {
         Consumer<Encoder> rest = format.prepare(ticket, response);
         return () -> {
-            rest.accept(chunk);
+            rest.accept(chunk());
             written();
         };
     }
 
     private void written() {
         if (--remaining == 0) {
-            format.finish(chunk);
+            format.finish(chunk());
             writeChunk();
             afterLast.run();
-        } else if (chunk.size() >= CHUNK_BYTES) {
+        } else if (chunk().size() >= CHUNK_BYTES) {
             flush();
         }
     }
 
     @Override
     public void acknowledge(Ticket ticket) {
-        new Frame.Taken(ticket.tag()).encode(chunk);
+        new Frame.Taken(ticket.tag()).encode(chunk());
     }
 
     @Override
     public void flush() {
-        format.finish(chunk);
-        if (chunk.size() > 0) {
+        format.finish(chunk());
+        if (chunk().size() > 0) {
             writeChunk();
             channel.flush();
+        } else {
+            giveBack();
         }
     }
 
     /** Sends that behind what was written, at once. */
     ChannelFuture send(Consumer<Encoder> frames) {
-        frames.accept(chunk);
+        frames.accept(chunk());
         ChannelFuture sent = writeChunk();
         channel.flush();
         return sent;
     }
 
     private ChannelFuture writeChunk() {
-        ByteBuf bytes = channel.alloc().buffer(chunk.size()).writeBytes(chunk.buffer(), 0, chunk.size());
-        chunk = new Encoder(); // Nobody would count a buffer that an idle connection kept.
+        Encoder full = chunk();
+        ByteBuf bytes = channel.alloc().buffer(full.size()).writeBytes(full.buffer(), 0, full.size());
+        giveBack();
         return channel.write(wrap.apply(bytes));
+    }
+
+    private Encoder chunk() {
+        if (chunk == null) {
+            Encoder spare = SPARE.get();
+            SPARE.set(null);
+            chunk = spare == null ? new Encoder() : spare.clear();
+        }
+        return chunk;
+    }
+
+    private void giveBack() {
+        if (chunk().buffer().length <= 4 * CHUNK_BYTES) {
+            SPARE.set(chunk);
+        }
+        chunk = null;
     }
 }

@@ -4,6 +4,7 @@ import coop.tidewater.node.api.fair.ClientUplink;
 import coop.tidewater.node.api.session.Caller;
 import coop.tidewater.node.api.session.ClientDoor;
 import coop.tidewater.node.api.session.ClientWire;
+import coop.tidewater.node.api.session.DoorLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -47,9 +48,9 @@ public final class ClientSocket extends ChannelDuplexHandler implements ClientWi
     private int prepaidBytes;
     private boolean isSending;
 
-    public ClientSocket(ClientDoor door, InetAddress from) {
+    public ClientSocket(ClientDoor door, DoorLoop loop, InetAddress from) {
         this.uplink = door.uplink();
-        this.caller = door.newCaller(from, this);
+        this.caller = door.newCaller(loop, from, this);
     }
 
     public Caller caller() {
@@ -191,7 +192,11 @@ public final class ClientSocket extends ChannelDuplexHandler implements ClientWi
     @Override
     public void flush(ChannelHandlerContext unused) {
         if (context.channel().isActive()) {
-            proceed();
+            if (caller.hasTurn()) {
+                caller.thread().post(this::proceed);
+            } else {
+                proceed();
+            }
             caller.update();
         } else {
             unsent.releaseAndFailAll(context, new ClosedChannelException());
@@ -207,21 +212,21 @@ public final class ClientSocket extends ChannelDuplexHandler implements ClientWi
         if (prepaidBytes > 0 && !uplink.isCongested()) {
             int bytes = Math.min(prepaidBytes, unsent.readableBytes());
             prepaidBytes -= bytes;
-            uplink.sentPrepaid(send(bytes));
+            uplink.sentPrepaid(bytes);
+            send(bytes);
         } else {
-            uplink.schedule(caller.source(), () -> send(SLICE_BYTES));
+            int bytes = Math.min(SLICE_BYTES, unsent.readableBytes());
+            uplink.schedule(caller.source(), bytes, () -> send(bytes));
         }
     }
 
-    private int send(int maxBytes) {
+    private void send(int bytes) {
         ChannelPromise sent = context.newPromise();
-        ByteBuf slice = unsent.remove(maxBytes, sent);
-        int bytes = slice.readableBytes();
+        ByteBuf slice = unsent.remove(bytes, sent);
         context.writeAndFlush(slice, sent.addListener(_ -> {
             isSending = false;
             proceed();
         }));
-        return bytes;
     }
 
     @Override

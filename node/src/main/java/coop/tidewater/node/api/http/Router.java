@@ -15,10 +15,10 @@ import coop.tidewater.node.api.privacy.Visitor;
 import coop.tidewater.node.api.read.EpochEdits;
 import coop.tidewater.node.api.request.Responder;
 import coop.tidewater.node.api.request.Ticket;
+import coop.tidewater.node.api.request.TrafficClass;
 import coop.tidewater.node.api.session.Caller;
 import coop.tidewater.node.api.session.ClientDoor;
 import coop.tidewater.node.api.session.Conversation;
-import coop.tidewater.node.api.session.DoorPool;
 import coop.tidewater.protocol.api.FrameWriter;
 import coop.tidewater.protocol.api.Pass;
 import coop.tidewater.protocol.api.Problem;
@@ -75,7 +75,7 @@ public final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
         this.rosters = door.rosters();
         this.pages = pages;
         this.gallery = gallery;
-        this.readers = door.turnsOn(DoorPool.READERS);
+        this.readers = door.turnsOn(TrafficClass.Pool.READERS);
     }
 
     /** Goes before {@link WholeRequests}, which answers some heads by itself, and would do so out of turn. */

@@ -1,6 +1,7 @@
 package coop.tidewater.node.api.http;
 
 import coop.tidewater.node.api.fair.FairScheduler;
+import coop.tidewater.node.api.request.TrafficClass.Weight;
 import coop.tidewater.node.api.session.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Does a connection's TLS handshake in its turn on a pool, and then gives way to Netty's handler. Netty's would do it on
  * the I/O thread, where anyone could hold up all clients for half a millisecond by sending one packet.
+ *
+ * <p>A handshake that has been answered goes ahead of those that have not. Its costly part is done, and would be lost if its device gave up.
  */
 public final class TlsHandshake extends ChannelInboundHandlerAdapter {
     /** Room for the largest record. */
@@ -32,6 +35,12 @@ public final class TlsHandshake extends ChannelInboundHandlerAdapter {
 
     /** An honest flight has a handful of records. */
     private static final int MAX_STEPS = 64;
+
+    /** Of the pool's slots, a first flight takes so many, and a later one only one. */
+    public static final int SLOTS_OF_A_FIRST_FLIGHT = 4;
+
+    /** An honest client's later flights come in fewer pieces. One that sends them byte by byte gets no more turns ahead of newcomers. */
+    private static final int MOST_TURNS_AHEAD = 4;
 
     private enum State {
         GOING_ON,
@@ -47,7 +56,7 @@ public final class TlsHandshake extends ChannelInboundHandlerAdapter {
 
     /**
      * Made only when there is something to read, so that a silent connection costs none. The pool takes it out while it works,
-     * and no lock is held: the I/O thread must never wait for a thread of low priority.
+     * and no lock is held: the I/O thread must never wait for a signature.
      */
     private final AtomicReference<@Nullable SSLEngine> resting = new AtomicReference<>();
 
@@ -55,6 +64,9 @@ public final class TlsHandshake extends ChannelInboundHandlerAdapter {
 
     /** The engine may notice that the handshake is over only as it decrypts what follows. */
     private final ByteArrayOutputStream firstRequest = new ByteArrayOutputStream(0);
+
+    private int turnsAhead;
+    private boolean isAnswered;
 
     public TlsHandshake(Caller caller, FairScheduler scheduler, SslContext tls) {
         this.caller = caller;
@@ -71,7 +83,13 @@ public final class TlsHandshake extends ChannelInboundHandlerAdapter {
                 .put(bytes)
                 .flip();
         caller.hold(true);
-        caller.run(scheduler, () -> advance(context), step -> conclude(context, step));
+        boolean goesAhead = isAnswered && turnsAhead++ < MOST_TURNS_AHEAD;
+        caller.run(
+                scheduler,
+                goesAhead ? Weight.FULL : Weight.OF_NEWCOMERS,
+                goesAhead ? 1 : SLOTS_OF_A_FIRST_FLIGHT,
+                () -> advance(context),
+                step -> conclude(context, step));
     }
 
     /** On the pool. */
@@ -129,6 +147,7 @@ public final class TlsHandshake extends ChannelInboundHandlerAdapter {
             return;
         }
         if (step.reply().length > 0) {
+            isAnswered = true;
             context.writeAndFlush(Unpooled.wrappedBuffer(step.reply()));
         }
         caller.hold(false);

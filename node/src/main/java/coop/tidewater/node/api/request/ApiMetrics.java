@@ -8,6 +8,8 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
 /** What the API counts. */
@@ -15,6 +17,7 @@ public final class ApiMetrics {
     private final CounterDataPoint receipts;
     private final CounterDataPoint reads;
     private final Counter problems;
+    private final Map<Problem.Code, CounterDataPoint> problemsByCode = new ConcurrentHashMap<>();
     private final CounterDataPoint sentBytes;
     private final Counter evictions;
     private final Histogram receiptWait;
@@ -91,7 +94,10 @@ public final class ApiMetrics {
                 receiptWait.observe((nowNanos - ticket.arrivalNanos()) / 1e9);
             }
             case Response.Value _ -> reads.inc();
-            case Problem problem -> problems.labelValues(problem.code().slug()).inc();
+            case Problem problem ->
+                problemsByCode
+                        .computeIfAbsent(problem.code(), code -> problems.labelValues(code.slug()))
+                        .inc();
             default -> {}
         }
     }

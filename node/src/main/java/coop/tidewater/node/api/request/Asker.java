@@ -2,6 +2,7 @@ package coop.tidewater.node.api.request;
 
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Response;
+import java.util.concurrent.Executor;
 
 /** Whoever is owed the answer to a {@link Ticket}: a client's connection, or a peer that relays for its clients. Any thread may call it. */
 public interface Asker {
@@ -17,6 +18,11 @@ public interface Asker {
 
     default void readFromArchives(Ticket ticket) {
         answer(ticket, new Problem(Problem.Code.ARCHIVED, "nothing is relayed from the archives"));
+    }
+
+    /** Answers that are given on that thread in one task are written together. */
+    default Executor thread() {
+        return Runnable::run;
     }
 
     default boolean isPeer() {

@@ -10,12 +10,32 @@ import coop.tidewater.protocol.api.Response;
 /**
  * A request, and the way back to whoever sent it. Its holder, on any thread, answers it exactly once.
  *
- * @param isOverdue it is a repeat that is owed what a first copy gets
+ * @param fingerprint by which its stream knows copies of it, or 0 if none are looked for
  */
 public record Ticket(
-        Asker caller, Visitor visitor, long tag, Request request, Terms terms, long arrivalNanos, boolean isOverdue) {
+        Asker caller,
+        Visitor visitor,
+        long tag,
+        Request request,
+        Terms terms,
+        long arrivalNanos,
+        TrafficClass trafficClass,
+        long fingerprint) {
     public Ticket(Asker caller, Visitor visitor, long tag, Request request, long arrivalNanos) {
-        this(caller, visitor, tag, request, Terms.of(request), arrivalNanos, false);
+        this(
+                caller,
+                visitor,
+                tag,
+                request,
+                Terms.of(request),
+                arrivalNanos,
+                request instanceof Request.Submit ? TrafficClass.ACTION : TrafficClass.READ,
+                0);
+    }
+
+    /** Whether it is a retry that is owed what a first attempt gets. */
+    public boolean isOverdue() {
+        return trafficClass == TrafficClass.OVERDUE_RETRY;
     }
 
     /** Tells a client that asked to hear it that its action is taken, so that it need not turn to another node. */
@@ -30,7 +50,8 @@ public record Ticket(
 
     /** For the ticket of a submitted action. */
     public Ticket withBytesOf(Action same) {
-        return new Ticket(caller, visitor, tag, new Request.Submit(same.toItem()), arrivalNanos);
+        var shared = new Request.Submit(same.toItem());
+        return new Ticket(caller, visitor, tag, shared, Terms.of(shared), arrivalNanos, trafficClass, fingerprint);
     }
 
     /** Has the ledger answer it in its connection's turn: a read that was held, or an action that can no longer be applied. */

@@ -1,21 +1,23 @@
 package coop.tidewater.node.api.session;
 
 import coop.tidewater.node.api.fair.FairScheduler;
+import coop.tidewater.node.api.fair.IoThread;
 import coop.tidewater.node.api.fair.Source;
 import coop.tidewater.node.api.privacy.Visitor;
 import coop.tidewater.node.api.read.Reads;
 import coop.tidewater.node.api.request.Asker;
-import coop.tidewater.node.api.request.Limits;
 import coop.tidewater.node.api.request.Responder;
-import coop.tidewater.node.api.request.Terms;
 import coop.tidewater.node.api.request.Ticket;
-import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.node.api.request.TrafficClass;
+import coop.tidewater.node.api.request.TrafficClass.Weight;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client's connection. Its bytes become requests only as fast as they are served and as it reads their answers, so
  * what it has sent beyond that stays in its own socket. All that it holds here is counted by the {@link ConnectionLimiter}.
- * Only the I/O thread uses it, but for the methods of an {@link Asker}.
+ * Only its own I/O thread uses it, but for the methods of an {@link Asker} and what the limiter asks.
  */
 public final class Caller implements Asker {
     /** What an idle connection takes, with its TLS session and a read's leftovers. Memory is counted in these steps. */
@@ -38,21 +40,10 @@ public final class Caller implements Asker {
      */
     private static final int ANSWERS_PER_EARNING = 8;
 
-    /** Or slow archives would use up a proxy's window, and hold up its other reads. */
-    private static final int MAX_WAITING_FOR_ARCHIVES = 256;
-
     private static final int REQUESTS_PER_TURN = 128;
 
     /** Under overload a proxy's actions wait here, unchecked, and its reads must not have to wait behind them. */
     private static final int ACTIONS_PER_READ = 8;
-
-    private static final int MAX_BYTES_BEFORE_RECEIPTS = 512 << 10;
-
-    /** Well within the time after which clients ask again. */
-    private static final int MAX_MILLIS_BEHIND = 500;
-
-    private static final Problem SHED =
-            new Problem(Problem.Code.OVERLOADED, "this connection asks for more than it can be sent");
 
     private enum Phase {
         OPEN,
@@ -68,26 +59,36 @@ public final class Caller implements Asker {
     private final OpenRequests open = new OpenRequests();
     private final Mailbox mailbox = new Mailbox();
 
-    /** A long line of a hub's requests waits for nothing but the I/O thread. A pause of that thread is not enough. */
-    private final Spell behindInReading = new Spell();
+    private final DoorLoop loop;
+    private final Triage triage;
+    private final Runnable wake = this::wake;
 
-    private final Spell behindInSending = new Spell();
     private volatile Phase phase = Phase.OPEN;
     private volatile @Nullable Conversation conversation;
     private int window = Source.Rank.STRANGER.window;
     private int openJobs;
-    private long submittedMillis = Integer.MIN_VALUE;
+
     private long countedBytes;
-    private long requestsInARow;
+    private boolean isNew = true;
     private boolean hasTurn;
     private boolean isWorking;
     private boolean isHeld;
+    private volatile boolean isEvicted;
+    private volatile boolean awaitsReceipt;
+    private volatile boolean hasCheckedActions;
 
-    Caller(ClientDoor door, ClientWire wire, Source source) {
+    Caller(ClientDoor door, DoorLoop loop, ClientWire wire, Source source) {
+        this.loop = loop;
+        this.triage = new Triage(door, loop, source);
         this.door = door;
         this.wire = wire;
         this.source = source;
-        this.lanes = new Lanes(source, door.pools, this::writeAnswers);
+        this.lanes = new Lanes(source, door.pools, this::afterTurn);
+    }
+
+    @Override
+    public IoThread thread() {
+        return loop.thread;
     }
 
     public Source source() {
@@ -105,6 +106,7 @@ public final class Caller implements Asker {
     /** For the requests from now on. */
     public void begin(Conversation next) {
         conversation = next;
+        triage.beginStream();
     }
 
     /** A whole message has come. */
@@ -119,13 +121,19 @@ public final class Caller implements Asker {
 
     /** Has work done that is no {@link Request}, and gives its result to the I/O thread. The work must not throw. */
     public <T> void run(FairScheduler scheduler, Supplier<T> work, Consumer<T> then) {
+        run(scheduler, Weight.FULL, 1, work, then);
+    }
+
+    public <T> void run(FairScheduler scheduler, Weight weight, int slots, Supplier<T> work, Consumer<T> then) {
         var result = new ArrayList<T>(1);
         openJobs++;
         scheduler.schedule(
                 source,
+                source.path(weight),
+                slots,
                 () -> {
                     result.add(work.get());
-                    return 0;
+                    return CompletableFuture.completedFuture(0L);
                 },
                 () -> {
                     openJobs--;
@@ -141,7 +149,7 @@ public final class Caller implements Asker {
 
     private boolean canProceed() {
         return (open.hasNext() || (wire.unreadBytes() > 0 && phase == Phase.OPEN))
-                && lanes.waitingFor(DoorPool.INTAKE) / ACTIONS_PER_READ + open.reads() < window
+                && lanes.waitingActions() / ACTIONS_PER_READ + open.reads() < window
                 && !isCongested()
                 && !isHeld
                 && !isClosed();
@@ -150,17 +158,15 @@ public final class Caller implements Asker {
     private long takeTurn() {
         isWorking = true;
         window = source.rank().window;
-        long nowMillis = door.clock.nowMillis();
-        long doorMillis =
-                source.home.doorMillis() + behindInReading.millis(nowMillis) + behindInSending.millis(nowMillis);
+        isNew = false;
+        triage.beginTurn();
         var quickReads = new ArrayList<Ticket>();
         try {
             // One slice of bytes may hold any number of messages that are no requests.
             boolean hasDecoded = false;
             for (int count = 0; count < REQUESTS_PER_TURN && canProceed(); count++) {
                 if (open.hasNext()) {
-                    requestsInARow++;
-                    route(ticketFor(open.next(), doorMillis), quickReads);
+                    route(open.next(), quickReads);
                 } else if (hasDecoded) {
                     break;
                 } else {
@@ -176,61 +182,33 @@ public final class Caller implements Asker {
         return 0;
     }
 
-    private Ticket ticketFor(OpenRequests.Arrived next, long doorMillis) {
+    private void route(OpenRequests.Arrived next, List<Ticket> quickReads) {
         Visitor visitor =
                 Objects.requireNonNull(conversation).visitorAfter(next.tagged().pass());
-        Ticket ticket = door.newTicket(this, visitor, source.home.mark, doorMillis, next.tagged(), next.arrivalNanos());
+        Ticket ticket = triage.classify(this, visitor, next.tagged(), next.arrivalNanos());
         open.opened(ticket);
-        return ticket;
-    }
-
-    private void route(Ticket ticket, List<Ticket> quickReads) {
-        if (ticket.request() instanceof Request.Submit submit) {
-            boolean asRepeat = submit.isRepeat() && !ticket.isOverdue();
-            if (asRepeat && (lanes.waitingRepeats() >= Source.Rank.MEMBER.window || isHoldingUpActions())) {
-                ticket.answer(SHED);
-            } else {
-                submittedMillis = door.clock.nowMillis();
-                lanes.addAction(ticket, asRepeat);
-            }
-        } else if (ticket.request() instanceof Request.Read && isHoldingUpActions()) {
-            ticket.answer(SHED);
-        } else if (ticket.terms().cost() == Terms.Cost.MEMORY
-                && !door.readsATree(ticket.request())
-                && ticket.visitor().isQuickToJudge(ticket.terms().audience())) {
-            quickReads.add(ticket);
+        TrafficClass found = ticket.trafficClass();
+        if (!triage.sheds(found, wire.unsentBytes(), open.reads())
+                && (found.pool == TrafficClass.Pool.NONE ? quickReads.add(ticket) : lanes.offer(found, ticket))) {
+            triage.admitted(ticket);
         } else {
-            lanes.addRead(ticket);
+            ticket.answer(Triage.refusalOf(ticket));
         }
-    }
-
-    /**
-     * A connection that is behind, in reading or in sending, holds up its actions too. Their clients would then repeat themselves, reads and
-     * all, and it would never catch up. So on a connection that brings actions, reads and repeats give way first.
-     */
-    private boolean isHoldingUpActions() {
-        long nowMillis = door.clock.nowMillis();
-        return (wire.unsentBytes() > MAX_BYTES_BEFORE_RECEIPTS
-                        || behindInReading.millis(nowMillis) > MAX_MILLIS_BEHIND
-                        || open.reads() > Source.Rank.HUB.window / 2)
-                && nowMillis - submittedMillis < Limits.MAX_READ_WAIT.toMillis();
     }
 
     @Override
     public void readAgain(Ticket ticket) {
-        door.thread.post(() -> {
-            lanes.addRead(ticket);
+        loop.thread.post(() -> {
+            lanes.addForLookup(ticket);
             update();
         });
     }
 
     @Override
     public void readFromArchives(Ticket ticket) {
-        door.thread.post(() -> {
-            if (lanes.waitingFor(DoorPool.forOld(ticket.request())) < MAX_WAITING_FOR_ARCHIVES) {
-                lanes.addForArchives(ticket);
-            } else {
-                ticket.answer(ticket.request() instanceof Request.Submit ? Reads.SKIPPED : SHED);
+        loop.thread.post(() -> {
+            if (!lanes.offer(TrafficClass.ofArchived(ticket), ticket)) {
+                ticket.answer(ticket.request() instanceof Request.Submit ? Reads.SKIPPED : Triage.SHED);
             }
             update();
         });
@@ -271,8 +249,8 @@ public final class Caller implements Asker {
     private void post(Mailbox.Letter letter) {
         if (!isClosed()) {
             mailbox.add(letter);
-            if (!(door.thread.isCurrent() && isWorking)) {
-                mailbox.wake(door.thread, this::wake);
+            if (!(letter.response() != null && loop.thread.isCurrent() && isWorking)) {
+                mailbox.wake(loop.thread, wake);
             }
         }
     }
@@ -282,14 +260,23 @@ public final class Caller implements Asker {
         if (!mailbox.isEmpty()) {
             long startNanos = door.clock.nowNanos();
             writeAnswers();
-            door.ioTurns.charge(source, door.clock.nowNanos() - startNanos);
+            loop.turns.charge(source, door.clock.nowNanos() - startNanos);
+        }
+    }
+
+    private void afterTurn() {
+        if (mailbox.isUrgent()) {
+            writeAnswers();
+        } else {
+            isWorking = false;
+            update();
         }
     }
 
     private void writeAnswers() {
         isWorking = true;
         try {
-            if (conversation instanceof Conversation present && !mailbox.isEmpty()) {
+            if (conversation instanceof Conversation present) {
                 writeAnswers(present.responder());
             }
         } catch (RuntimeException e) {
@@ -309,9 +296,11 @@ public final class Caller implements Asker {
         for (Mailbox.Letter next; (next = mailbox.poll()) != null; ) {
             Ticket ticket = next.ticket();
             if (next.response() == null) {
+                triage.taken(ticket);
                 to.acknowledge(ticket);
             } else {
                 open.answered(ticket);
+                triage.answered(ticket, next.response(), TimeUnit.NANOSECONDS.toMillis(nowNanos));
                 door.metrics().answered(ticket, next.response(), nowNanos);
                 Mailbox.Letter letter = next;
                 door.host.release(next.response()).ifPresent(released -> letter.write(to, released));
@@ -332,13 +321,12 @@ public final class Caller implements Asker {
         }
         if (!hasTurn && canProceed()) {
             hasTurn = true;
-            door.ioTurns.schedule(source, this::takeTurn, this::writeAnswers);
+            loop.turns.schedule(
+                    source, source.path(isNew ? Weight.OF_NEWCOMERS : Weight.FULL), this::takeTurn, this::afterTurn);
         }
-        long nowMillis = door.clock.nowMillis();
-        requestsInARow = hasTurn ? requestsInARow : 0;
-        behindInReading.observe(
-                window == Source.Rank.HUB.window && requestsInARow > Source.Rank.MEMBER.window, nowMillis);
-        behindInSending.observe(wire.unsentBytes() > MAX_BYTES_BEFORE_RECEIPTS, nowMillis);
+        triage.observe(window == Source.Rank.HUB.window, hasTurn, wire.unsentBytes());
+        awaitsReceipt = open.actions() > 0;
+        hasCheckedActions = open.actions() > lanes.uncheckedActions();
         wire.setReading(wire.unreadBytes() < (long) window * OpenRequests.REQUEST_BYTES);
         long heldBytes = wire.unreadBytes() + wire.partialBytes() + open.bytes() + unsentBytes();
         long bytes = (heldBytes / CONNECTION_BYTES + 1) * CONNECTION_BYTES;
@@ -373,19 +361,35 @@ public final class Caller implements Asker {
     }
 
     boolean awaitsReceipt() {
-        return open.actions() > 0;
+        return awaitsReceipt;
     }
 
     /** Anyone can seem to wait for a receipt: a forgery looks like an action until its turn to be checked. */
     boolean hasCheckedActions() {
-        return open.actions() > lanes.uncheckedActions();
+        return hasCheckedActions;
+    }
+
+    /** Whether its thread is about to read more of its requests, whose answers can share a packet with these. */
+    public boolean hasTurn() {
+        return hasTurn;
     }
 
     void leave() {
-        if (phase == Phase.OPEN) {
-            phase = Phase.LEAVING;
-            update();
-        }
+        loop.thread.run(() -> {
+            if (phase == Phase.OPEN) {
+                phase = Phase.LEAVING;
+                update();
+            }
+        });
+    }
+
+    void evict() {
+        isEvicted = true;
+        loop.thread.run(this::close);
+    }
+
+    boolean isGone() {
+        return isEvicted || isClosed();
     }
 
     @Override

@@ -9,20 +9,19 @@ import coop.tidewater.node.api.fair.ArchiveRation;
 import coop.tidewater.node.api.fair.ClientUplink;
 import coop.tidewater.node.api.fair.FairScheduler;
 import coop.tidewater.node.api.fair.IoThread;
-import coop.tidewater.node.api.fair.Lane;
 import coop.tidewater.node.api.privacy.Permissions;
 import coop.tidewater.node.api.privacy.Privacy;
-import coop.tidewater.node.api.privacy.Visitor;
 import coop.tidewater.node.api.read.EpochEdits;
 import coop.tidewater.node.api.read.HeldReads;
 import coop.tidewater.node.api.read.OldBlocks;
 import coop.tidewater.node.api.read.Reads;
 import coop.tidewater.node.api.relay.Relay;
 import coop.tidewater.node.api.request.ApiMetrics;
-import coop.tidewater.node.api.request.Asker;
 import coop.tidewater.node.api.request.DoorClock;
-import coop.tidewater.node.api.request.Terms;
 import coop.tidewater.node.api.request.Ticket;
+import coop.tidewater.node.api.request.TrafficClass;
+import coop.tidewater.node.api.request.TrafficClass.Pool;
+import coop.tidewater.node.api.session.Lanes.Destination;
 import coop.tidewater.node.api.submit.ActionValidator;
 import coop.tidewater.node.api.submit.PendingActions;
 import coop.tidewater.node.api.submit.PooledSignatures;
@@ -47,7 +46,7 @@ import java.util.function.LongConsumer;
 /**
  * All that a node does for its clients, short of sockets, threads and the system's clock, which it is given.
  *
- * <p>A {@link Caller} turns its bytes into {@link Ticket}s when the I/O thread gives it a turn. The {@link Terms} of each say where it
+ * <p>A {@link Caller} turns its bytes into {@link Ticket}s when its I/O thread gives it a turn. The {@link TrafficClass} of each says where it
  * waits. An action is checked by the {@link ActionValidator}, and stays in {@link PendingActions} until its block is certified. A read goes to
  * {@link Reads}, or through the {@link Relay} while this node is behind.
  */
@@ -60,6 +59,9 @@ public final class ClientDoor {
     public static final int OLD_POST_THREADS = 64;
 
     public static final Duration REVIEW_INTERVAL = Duration.ofMillis(250);
+    /** A question takes up to twenty round trips, so one at a time would be less than one a second from a far archive. */
+    private static final int ARCHIVE_TURNS_AT_ONCE = 8;
+
     private static final int ACTIONS_PER_TURN = 64;
     private static final int READS_PER_TURN = 16;
 
@@ -67,6 +69,7 @@ public final class ClientDoor {
     private static final double DOWNLOADS_SHARE = 0.5;
 
     /**
+     * @param io the first of the I/O threads, which also serves relaying peers
      * @param desk one thread, which keeps the clients who wait for a block
      * @param downloads one thread
      */
@@ -86,8 +89,9 @@ public final class ClientDoor {
     final DoorClock clock;
     private final Ledger ledger;
     final ConnectionLimiter limiter;
-    final FairScheduler ioTurns;
-    final Map<DoorPool, Lane.Destination> pools;
+    private final DoorLoop firstLoop;
+    private final long copyLogBytes;
+    final Map<Pool, Destination> pools;
     private final Executor deskThread;
     private final Permissions permissions;
     private final ApiMetrics metrics;
@@ -116,15 +120,16 @@ public final class ClientDoor {
         this.ledger = ledger;
         this.deskThread = workers.desk;
         this.permissions = new Permissions(ledger, host.status().id(), privacy);
-        this.desk = new PendingActions(ledger, host, deskThread, thread);
+        this.desk = new PendingActions(ledger, host, deskThread);
         this.heldReads = new HeldReads(ledger, deskThread);
         this.reads = new Reads(ledger, host, heldReads, desk::size, new OldBlocks(clock::nowMillis));
         this.rosters = new EpochEdits(ledger);
         this.relay = new Relay(ledger, host, budget);
         this.metrics = new ApiMetrics(registry, desk::size);
         this.limiter = new ConnectionLimiter(budget, metrics, clock);
-        this.uplink = new ClientUplink(budget, thread, metrics);
-        this.ioTurns = new FairScheduler(thread);
+        this.uplink = new ClientUplink(budget, clock, metrics);
+        this.copyLogBytes = budget.repeatLogBytes() / 2;
+        this.firstLoop = newLoop(thread);
         this.repeatLog = new RepeatLog(budget.repeatLogBytes(), host.dice().nextLong());
         var ration = new ArchiveRation(budget.uplinkBytesPerSecond(), clock);
         this.archives = archivesSpending.apply(ration::spend);
@@ -133,30 +138,30 @@ public final class ClientDoor {
     }
 
     /** Each has a slot for each request, and enough of them that a thread finds its next job without waiting for the I/O thread. */
-    private Map<DoorPool, Lane.Destination> poolsOf(Workers workers, Ledger ledger, ArchiveRation ration) {
+    private Map<Pool, Destination> poolsOf(Workers workers, Ledger ledger, ArchiveRation ration) {
         var verifier = new ActionVerifier(ledger.genesis().hash(), workers.verifier, host.goodActions());
         var signatures = new PooledSignatures(thread, workers.intake, verifier);
         var validator = new ActionValidator(ledger, host, reads, desk, signatures);
         int actionTurnsAtOnce = 2 + workers.cores;
-        var intake = new FairScheduler(thread, signatures, actionTurnsAtOnce * ACTIONS_PER_TURN);
-        var readers = new FairScheduler(thread, workers.readers, 2 * READER_THREADS * READS_PER_TURN);
-        var downloads = new FairScheduler(thread, workers.downloads, 1).rationedTo(DOWNLOADS_SHARE);
-        var far = new FairScheduler(thread, workers.archives, ARCHIVE_THREADS).pausedBy(ration::restNanos);
-        var oldPosts = new FairScheduler(thread, workers.oldPosts, OLD_POST_THREADS).pausedBy(ration::restNanos);
+        var intake = new FairScheduler(clock, signatures, actionTurnsAtOnce * ACTIONS_PER_TURN);
+        var readers = new FairScheduler(clock, workers.readers, 4 * READER_THREADS * READS_PER_TURN);
+        var downloads = new FairScheduler(clock, workers.downloads, 1).rationedTo(DOWNLOADS_SHARE);
+        var far = new FairScheduler(clock, workers.archives, ARCHIVE_THREADS).pausedBy(ration::restNanos);
+        var oldPosts = new FairScheduler(clock, workers.oldPosts, OLD_POST_THREADS).pausedBy(ration::restNanos);
         return Map.of(
-                DoorPool.INTAKE,
-                new Lane.Destination(intake, ACTIONS_PER_TURN, actionTurnsAtOnce, turn -> {
+                Pool.INTAKE,
+                new Destination(intake, ACTIONS_PER_TURN, 1, actionTurnsAtOnce, turn -> {
                     signatures.noteRequests(turn.size());
                     return validator.serve(relay.take(turn, validator::isWellSigned));
                 }),
-                DoorPool.READERS,
-                new Lane.Destination(readers, READS_PER_TURN, 1, unfined(this::read)),
-                DoorPool.DOWNLOADS,
-                new Lane.Destination(downloads, 1, 1, unfined(reads::serve)),
-                DoorPool.ARCHIVES,
-                new Lane.Destination(far, 1, 1, unfined(reads.with(archives)::serve)),
-                DoorPool.OLD_POSTS,
-                new Lane.Destination(oldPosts, 1, 1, unfined(reads.with(archives)::serve)));
+                Pool.READERS,
+                new Destination(readers, READS_PER_TURN, 1, READER_THREADS, unfined(this::read)),
+                Pool.DOWNLOADS,
+                new Destination(downloads, 1, 1, 1, unfined(reads::serve)),
+                Pool.ARCHIVES,
+                new Destination(far, 1, ARCHIVE_TURNS_AT_ONCE, 1, unfined(reads.with(archives)::serve)),
+                Pool.OLD_POSTS,
+                new Destination(oldPosts, 1, OLD_POST_THREADS / 2, 1, unfined(reads.with(archives)::serve)));
     }
 
     private static Function<List<Ticket>, CompletableFuture<Long>> unfined(Consumer<List<Ticket>> serve) {
@@ -166,27 +171,35 @@ public final class ClientDoor {
         };
     }
 
-    /** On the I/O thread. */
+    public DoorLoop firstLoop() {
+        return firstLoop;
+    }
+
+    /** For each further I/O thread. */
+    public DoorLoop newLoop(IoThread io) {
+        return new DoorLoop(io, copyLogBytes, host.dice().nextLong());
+    }
+
+    /** On the first I/O thread. */
     public Caller newCaller(InetAddress from, ClientWire wire) {
-        return new Caller(this, wire, limiter.sourceAt(from));
+        return newCaller(firstLoop, from, wire);
+    }
+
+    /** On that loop's thread. */
+    public Caller newCaller(DoorLoop loop, InetAddress from, ClientWire wire) {
+        return new Caller(this, loop, wire, limiter.sourceAt(from, loop.thread));
     }
 
     /**
-     * On the I/O thread, before anything is shed or queued, so that every repeat counts.
+     * Notes a retry, before anything is shed or queued, so that every one counts.
      *
-     * @param doorMillis how long the sender's own first copies wait here. It can make that as long as it likes, but only for itself
+     * @param doorMillis how long the sender's own first attempts wait here. It can make that as long as it likes, but only for itself
      */
-    Ticket newTicket(
-            Asker caller, Visitor visitor, long sender, long doorMillis, Request.Tagged tagged, long arrivalNanos) {
-        Request request = tagged.request();
-        boolean isOverdue = request instanceof Request.Submit submit
-                && submit.isRepeat()
-                && repeatLog.isOverdue(
-                        submit.action(),
-                        sender,
-                        clock.nowMillis(),
-                        host.admission().waitingAtLeast(doorMillis));
-        return new Ticket(caller, visitor, tagged.tag(), request, Terms.of(request), arrivalNanos, isOverdue);
+    boolean isOverdue(Request.Submit retry, long sender, long doorMillis) {
+        var policy = host.admission().waitingAtLeast(doorMillis);
+        synchronized (repeatLog) {
+            return repeatLog.isOverdue(retry.action(), sender, clock.nowMillis(), policy);
+        }
     }
 
     void read(List<Ticket> turn) {
@@ -203,7 +216,7 @@ public final class ClientDoor {
         });
     }
 
-    /** On the I/O thread: requests that a lagging peer has sent with {@link Host#tell}, after their first byte. */
+    /** On the first I/O thread: requests that a lagging peer has sent with {@link Host#tell}, after their first byte. */
     public void relayedRequests(int peer, Decoder in) {
         relayServer.receive(peer, in);
     }
@@ -215,7 +228,7 @@ public final class ClientDoor {
 
     /** On the desk's thread, once in each {@link #REVIEW_INTERVAL}. */
     public void review() {
-        thread.post(uplink::review);
+        uplink.review();
         desk.review();
         heldReads.review(clock.nowNanos());
         relay.review();
@@ -250,7 +263,7 @@ public final class ClientDoor {
     }
 
     /** For work that is no request. */
-    public FairScheduler turnsOn(DoorPool pool) {
+    public FairScheduler turnsOn(Pool pool) {
         return Objects.requireNonNull(pools.get(pool)).scheduler();
     }
 

@@ -2,6 +2,7 @@ package coop.tidewater.node.api.session;
 
 import coop.tidewater.node.api.ApiBudget;
 import coop.tidewater.node.api.fair.Holdings;
+import coop.tidewater.node.api.fair.IoThread;
 import coop.tidewater.node.api.fair.Source;
 import coop.tidewater.node.api.request.ApiMetrics;
 import coop.tidewater.node.api.request.DoorClock;
@@ -14,8 +15,8 @@ import java.util.Set;
 
 /**
  * Keeps clients within the {@link ApiBudget}'s memory and connections. When either runs out, room is taken from whoever
- * holds most along its {@link Source}'s path, so a newcomer is never turned away on a hoarder's account. Only the I/O thread
- * changes it.
+ * holds most along its {@link Source}'s path, so a newcomer is never turned away on a hoarder's account. All I/O threads
+ * share it, so the connection that must go may be another thread's.
  */
 final class ConnectionLimiter {
     /** This part of the connections is kept for those that have had to make room, but are still owed an answer. */
@@ -39,13 +40,13 @@ final class ConnectionLimiter {
         this.metrics = metrics;
     }
 
-    Source sourceAt(InetAddress address) {
+    synchronized Source sourceAt(InetAddress address, IoThread thread) {
         Source.Home home = homes.computeIfAbsent(address, _ -> new Source.Home(address, clock));
         home.connections++;
-        return new Source(home);
+        return new Source(home, thread);
     }
 
-    void opened(Caller newcomer) {
+    synchronized void opened(Caller newcomer) {
         used(newcomer);
         if (staying.total() > maxStaying) {
             Caller oldest = staying.largest();
@@ -57,15 +58,14 @@ final class ConnectionLimiter {
         if (leaving.size() > maxLeaving) {
             // A read can be asked again at no cost. Whoever waits for a receipt is cut off only as part of a hoard,
             // or while nothing shows that their action is no forgery.
-            leaving.stream()
+            evict(leaving.stream()
                     .filter(caller -> !caller.awaitsReceipt())
                     .findFirst()
                     .or(() -> oldestLeavingOfHoarderOtherThan(newcomer))
                     .or(() -> leaving.stream()
                             .filter(caller -> !caller.hasCheckedActions())
                             .findFirst())
-                    .orElse(newcomer)
-                    .close();
+                    .orElse(newcomer));
         }
     }
 
@@ -79,33 +79,40 @@ final class ConnectionLimiter {
     }
 
     /** Of equals, the connection that has been idle longest is the first to go. */
-    void used(Caller caller) {
+    synchronized void used(Caller caller) {
         // A decoder may pass on one more message after the close.
-        if (!caller.isClosed() && !leaving.contains(caller)) {
+        if (!caller.isGone() && !leaving.contains(caller)) {
             staying.set(caller, caller.source().path(), 1);
             report();
         }
     }
 
-    void holds(Caller caller, long bytes) {
+    synchronized void holds(Caller caller, long bytes) {
         // To resume reading can close a socket on the spot.
-        if (!caller.isClosed()) {
+        if (!caller.isGone()) {
             memory.set(caller, caller.source().path(), bytes);
         }
         while (memory.total() > maxBytes) {
             metrics.tookRoom("memory");
-            // Taken off here too, so that the loop ends whatever state the connection is in.
-            Caller largest = memory.largest();
-            memory.remove(largest);
-            largest.close();
+            evict(memory.largest());
         }
         report();
     }
 
-    void closed(Caller caller) {
+    /** It counts for nothing from now on, though its own thread may close it only in a moment. */
+    private void evict(Caller caller) {
+        forget(caller);
+        caller.evict();
+    }
+
+    private void forget(Caller caller) {
         memory.remove(caller);
         staying.remove(caller);
         leaving.remove(caller);
+    }
+
+    synchronized void closed(Caller caller) {
+        forget(caller);
         Source.Home home = caller.source().home;
         if (--home.connections == 0) {
             homes.remove(home.address);

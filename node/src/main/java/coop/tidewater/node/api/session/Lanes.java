@@ -1,111 +1,150 @@
 package coop.tidewater.node.api.session;
 
-import coop.tidewater.node.api.fair.Lane;
+import coop.tidewater.node.api.fair.FairScheduler;
 import coop.tidewater.node.api.fair.Source;
 import coop.tidewater.node.api.request.Ticket;
+import coop.tidewater.node.api.request.TrafficClass;
+import coop.tidewater.node.api.request.TrafficClass.Pool;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
-/** One sender's requests that wait for a turn on a pool of threads. A lane is made when it is first needed. Only the I/O thread uses it. */
+/**
+ * One sender's requests that wait for a pool of threads, in a lane for each {@link TrafficClass}. A pool serves a lane a short turn at a
+ * time. Only the sender's thread uses it.
+ */
 final class Lanes {
-    /** A question takes up to twenty round trips, so one at a time would be less than one a second from a far archive. */
-    private static final int ARCHIVE_TURNS_AT_ONCE = 8;
+    /**
+     * @param turnsAtOnce more than one for work that mostly waits
+     * @param hubsTurnsAtOnce how many full turns a hub's lane may have asked for, so that it still waits in the scheduler while it is served
+     * @param work ends with the nanoseconds that its client is charged beyond those of the call
+     */
+    record Destination(
+            FairScheduler scheduler,
+            int requestsPerTurn,
+            int turnsAtOnce,
+            int hubsTurnsAtOnce,
+            Function<List<Ticket>, CompletableFuture<Long>> work) {}
 
-    /** @param givesWay on the intake threads its requests are repeats, and elsewhere their answers may be long. The others need not wait for them */
-    private record Key(DoorPool pool, boolean givesWay) {}
+    private static final class Lane {
+        final TrafficClass trafficClass;
+        final Destination destination;
+        final Queue<Ticket> queue = new ArrayDeque<>(1);
+        int turns;
 
-    private record Entry(Key key, Lane lane) {}
+        Lane(TrafficClass trafficClass, Destination destination) {
+            this.trafficClass = trafficClass;
+            this.destination = destination;
+        }
+    }
 
     private final Source source;
-    private final Map<DoorPool, Lane.Destination> pools;
+    private final Map<Pool, Destination> pools;
     private final Runnable afterTurn;
-    private final List<Entry> lanes = new ArrayList<>(2);
+    private final List<Lane> lanes = new ArrayList<>(0);
+    private int waiting;
+    private int waitingActions;
+    private int uncheckedActions;
 
-    Lanes(Source source, Map<DoorPool, Lane.Destination> pools, Runnable afterTurn) {
+    Lanes(Source source, Map<Pool, Destination> pools, Runnable afterTurn) {
         this.source = source;
         this.pools = pools;
         this.afterTurn = afterTurn;
     }
 
-    void addAction(Ticket ticket, boolean asRepeat) {
-        laneOf(new Key(DoorPool.INTAKE, asRepeat)).add(ticket);
+    /** False if its lane is full. */
+    boolean offer(TrafficClass trafficClass, Ticket ticket) {
+        Lane lane = laneOf(trafficClass);
+        if (lane.queue.size() >= trafficClass.mostWaiting()) {
+            return false;
+        }
+        lane.queue.add(ticket);
+        waiting++;
+        if (trafficClass.pool == Pool.INTAKE) {
+            waitingActions++;
+            uncheckedActions++;
+        }
+        return true;
     }
 
-    /** Also for an action that can no longer be applied, whose fate is to be looked up. */
-    void addRead(Ticket ticket) {
-        DoorPool pool = switch (ticket.terms().cost()) {
-            case ACTION, MEMORY, DISK -> DoorPool.READERS;
-            case SEARCH, BULK -> DoorPool.DOWNLOADS;
-        };
-        laneOf(new Key(pool, ticket.mayBeLong())).add(ticket);
+    /** For a read that was held, or an action that can no longer be applied. */
+    void addForLookup(Ticket ticket) {
+        offer(TrafficClass.ofRead(ticket.request(), ticket.terms()), ticket);
     }
 
-    void addForArchives(Ticket ticket) {
-        laneOf(new Key(DoorPool.forOld(ticket.request()), ticket.mayBeLong())).add(ticket);
-    }
-
-    private Lane laneOf(Key key) {
-        for (Entry entry : lanes) {
-            if (entry.key.equals(key)) {
-                return entry.lane;
+    private Lane laneOf(TrafficClass trafficClass) {
+        for (Lane lane : lanes) {
+            if (lane.trafficClass == trafficClass) {
+                return lane;
             }
         }
-        var lane = new Lane(
-                source,
-                isOfRepeats(key) ? source::pathOfRepeats : source::path,
-                Objects.requireNonNull(pools.get(key.pool)),
-                afterTurn);
-        lanes.add(new Entry(key, lane));
-        return lane;
+        lanes.add(new Lane(trafficClass, Objects.requireNonNull(pools.get(trafficClass.pool))));
+        return lanes.getLast();
     }
 
-    private static boolean isOfRepeats(Key key) {
-        return key.pool == DoorPool.INTAKE && key.givesWay;
+    int waiting() {
+        return waiting;
     }
 
-    int waitingFor(DoorPool pool) {
-        return sum(key -> key.pool == pool, Lane::size);
-    }
-
-    int waitingRepeats() {
-        return sum(Lanes::isOfRepeats, Lane::size);
+    int waitingActions() {
+        return waitingActions;
     }
 
     /** Those too whose turn has been asked for, and has not ended. */
     int uncheckedActions() {
-        return sum(key -> key.pool == DoorPool.INTAKE, Lane::unserved);
-    }
-
-    private int sum(Predicate<Key> counts, ToIntFunction<Lane> size) {
-        int sum = 0;
-        for (Entry entry : lanes) {
-            sum += counts.test(entry.key) ? size.applyAsInt(entry.lane) : 0;
-        }
-        return sum;
+        return uncheckedActions;
     }
 
     void askForTurns(boolean hasRoomForLongAnswers) {
-        for (Entry entry : lanes) {
-            Key key = entry.key;
-            if (key.pool == DoorPool.INTAKE && !key.givesWay) {
-                source.home.sawWaitAtTheDoor(entry.lane.waitedMillis());
+        for (int index = 0; index < lanes.size() && waiting > 0; index++) {
+            Lane lane = lanes.get(index);
+            if (lane.trafficClass == TrafficClass.ACTION && lane.queue.peek() instanceof Ticket oldest) {
+                long waitedNanos = source.thread.clock().nowNanos() - oldest.arrivalNanos();
+                source.home.sawWaitAtTheDoor(TimeUnit.NANOSECONDS.toMillis(waitedNanos));
             }
-            if (hasRoomForLongAnswers || key.pool == DoorPool.INTAKE || !key.givesWay) {
-                entry.lane.askForTurns(
-                        switch (key.pool) {
-                            case ARCHIVES -> ARCHIVE_TURNS_AT_ONCE;
-                            case OLD_POSTS -> ClientDoor.OLD_POST_THREADS / 2;
-                            case INTAKE, READERS, DOWNLOADS -> 1;
-                        });
+            while ((hasRoomForLongAnswers || !lane.trafficClass.hasLongAnswers()) && mayAskForTurn(lane)) {
+                askForTurn(lane);
             }
         }
     }
 
+    /** Turns are charged when they end, so a stranger with several would have had them all before it owed anything. */
+    private boolean mayAskForTurn(Lane lane) {
+        Destination to = lane.destination;
+        return !lane.queue.isEmpty()
+                && (lane.turns < to.turnsAtOnce
+                        || (lane.turns < to.hubsTurnsAtOnce
+                                && lane.queue.size() >= to.requestsPerTurn
+                                && source.rank() == Source.Rank.HUB));
+    }
+
+    private void askForTurn(Lane lane) {
+        Destination to = lane.destination;
+        int count = Math.min(lane.queue.size(), to.requestsPerTurn);
+        int actions = lane.trafficClass.pool == Pool.INTAKE ? count : 0;
+        var turn = new ArrayList<Ticket>(count);
+        while (turn.size() < count) {
+            turn.add(lane.queue.remove());
+        }
+        lane.turns++;
+        waiting -= count;
+        waitingActions -= actions;
+        to.scheduler.schedule(source, source.path(lane.trafficClass.weight), count, () -> to.work.apply(turn), () -> {
+            lane.turns--;
+            uncheckedActions -= actions;
+            afterTurn.run();
+        });
+    }
+
+    /** For good. */
     void clear() {
-        lanes.forEach(entry -> entry.lane.clear());
+        lanes.forEach(lane -> lane.queue.clear());
+        waiting = 0;
     }
 }

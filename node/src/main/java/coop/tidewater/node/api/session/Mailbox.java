@@ -33,23 +33,44 @@ final class Mailbox {
     /** @param earnings those of the receipts that count toward a rank */
     record Takings(int receipts, int earnings, int coop) {}
 
+    /** An acknowledgement waits so long for an answer to share its packet with. */
+    private static final long ACKNOWLEDGEMENT_DELAY_NANOS = 10_000_000;
+
+    /** They are a gateway's credit, so this many do not wait. */
+    private static final int ACKNOWLEDGEMENTS_AT_ONCE = 16;
+
     private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isWakeDue = new AtomicBoolean();
+    private final AtomicBoolean isLateWakeDue = new AtomicBoolean();
+    private final AtomicInteger urgency = new AtomicInteger();
     private final AtomicInteger receipts = new AtomicInteger();
     private final AtomicInteger earnings = new AtomicInteger();
     private volatile int lastCoop;
 
     void add(Letter letter) {
         letters.add(letter);
+        urgency.addAndGet(letter.response == null ? 1 : ACKNOWLEDGEMENTS_AT_ONCE);
     }
 
-    /** Has the I/O thread run that, unless it is about to already. */
+    boolean isUrgent() {
+        return urgency.get() >= ACKNOWLEDGEMENTS_AT_ONCE;
+    }
+
+    /** Has the I/O thread run that in time for what is here, unless it is about to already. */
     void wake(IoThread thread, Runnable empty) {
-        if (!isWakeDue.get() && !isWakeDue.getAndSet(true)) {
-            thread.post(() -> {
-                isWakeDue.set(false);
-                empty.run();
-            });
+        boolean isUrgent = isUrgent();
+        AtomicBoolean isDue = isUrgent ? isWakeDue : isLateWakeDue;
+        if (isDue.get() || isDue.getAndSet(true)) {
+            return;
+        }
+        Runnable task = () -> {
+            isDue.set(false);
+            empty.run();
+        };
+        if (isUrgent) {
+            thread.post(task);
+        } else {
+            thread.postAfter(ACKNOWLEDGEMENT_DELAY_NANOS, task);
         }
     }
 
@@ -70,7 +91,9 @@ final class Mailbox {
         }
     }
 
+    /** Every letter must be polled after this. */
     Takings takeTakings() {
+        urgency.set(0);
         return new Takings(receipts.getAndSet(0), earnings.getAndSet(0), lastCoop);
     }
 

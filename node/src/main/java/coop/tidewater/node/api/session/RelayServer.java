@@ -6,7 +6,9 @@ import coop.tidewater.node.api.fair.Source;
 import coop.tidewater.node.api.privacy.Visitor;
 import coop.tidewater.node.api.relay.Relay;
 import coop.tidewater.node.api.request.Asker;
+import coop.tidewater.node.api.request.Terms;
 import coop.tidewater.node.api.request.Ticket;
+import coop.tidewater.node.api.request.TrafficClass;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.Problem;
@@ -20,11 +22,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Answers what lagging peers {@linkplain Relay relay}. Their requests take the same lanes and checks as clients' do, and all peers
- * together count as one address. The I/O thread calls it.
+ * together count as one address. The first I/O thread calls it.
  */
 final class RelayServer {
     /** For all peers together. It also bounds what they can keep waiting here. */
@@ -50,7 +53,7 @@ final class RelayServer {
 
     private final class Guest implements Asker {
         private final int peer;
-        private final Source source = new Source(home);
+        private final Source source = new Source(home, door.thread);
         private final Lanes lanes = new Lanes(source, door.pools, this::askForTurns);
         private final Queue<Frame.Reply> answered = new ConcurrentLinkedQueue<>();
         private final LinkShare.Part own = share.new Part();
@@ -65,22 +68,33 @@ final class RelayServer {
             for (boolean hasRoom = true; hasRoom && in.remaining() > 0; ) {
                 Request.Tagged next = Request.Tagged.decode(in);
                 Visitor visitor = next.pass().map(door.permissions()::relayed).orElse(Visitor.TRUSTED);
-                Ticket ticket = door.newTicket(this, visitor, peer, 0, next, door.clock.nowNanos());
-                hasRoom = own.hasRoomAmong(guests.size())
-                        && lanes.waitingFor(DoorPool.INTAKE) + lanes.waitingFor(DoorPool.READERS) < MAX_QUEUED
-                        && Relay.isRelayable(ticket);
+                Ticket ticket = ticketFor(visitor, next);
+                hasRoom = own.hasRoomAmong(guests.size()) && lanes.waiting() < MAX_QUEUED && Relay.isRelayable(ticket);
                 if (hasRoom) {
                     own.spend(Relay.costBytes(ticket.request()));
-                    if (ticket.request() instanceof Request.Submit) {
-                        lanes.addAction(ticket, false);
-                    } else {
-                        lanes.addRead(ticket);
-                    }
+                    lanes.offer(ticket.trafficClass(), ticket);
                 } else {
                     ticket.answer(FULL);
                 }
             }
             askForTurns();
+        }
+
+        /** The share of the link limits a peer's retries already, so they do not give way here. */
+        private Ticket ticketFor(Visitor visitor, Request.Tagged tagged) {
+            Request request = tagged.request();
+            Terms terms = Terms.of(request);
+            TrafficClass found = !(request instanceof Request.Submit submit)
+                    ? TrafficClass.ofRead(request, terms)
+                    : submit.isRepeat() && door.isOverdue(submit, peer, 0)
+                            ? TrafficClass.OVERDUE_RETRY
+                            : TrafficClass.ACTION;
+            return new Ticket(this, visitor, tagged.tag(), request, terms, door.clock.nowNanos(), found, 0);
+        }
+
+        @Override
+        public Executor thread() {
+            return door.thread;
         }
 
         private void askForTurns() {
@@ -95,7 +109,7 @@ final class RelayServer {
         @Override
         public void readAgain(Ticket ticket) {
             door.thread.post(() -> {
-                lanes.addRead(ticket);
+                lanes.addForLookup(ticket);
                 askForTurns();
             });
         }

@@ -3,7 +3,6 @@ package coop.tidewater.node.api.submit;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.node.api.Host;
-import coop.tidewater.node.api.fair.IoThread;
 import coop.tidewater.node.api.privacy.Visitor;
 import coop.tidewater.node.api.relay.Hedge;
 import coop.tidewater.node.api.relay.Relay;
@@ -22,6 +21,7 @@ import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,7 @@ public final class PendingActions {
             new Problem(Code.OUTCOME_UNKNOWN, "there is no receipt yet; send the same bytes again, to any node");
     private static final Problem HALTED =
             new Problem(Code.OUTCOME_UNKNOWN, "the node has halted; send the same bytes again, to any node");
-    private static final Problem ON_ITS_WAY =
+    public static final Problem ON_ITS_WAY =
             new Problem(Code.OUTCOME_UNKNOWN, "the action is on its way, and an earlier request will get its receipt");
 
     /** Most actions have their receipts sooner, so only older ones are checked for having lost their chance. */
@@ -78,7 +78,6 @@ public final class PendingActions {
     private final Ledger ledger;
     private final Host host;
     private final Executor thread;
-    private final IoThread io;
 
     private final Map<Hash, Pending> pending = new ConcurrentHashMap<>();
 
@@ -87,8 +86,7 @@ public final class PendingActions {
 
     private long receiptedHeight;
 
-    public PendingActions(Ledger ledger, Host host, Executor thread, IoThread io) {
-        this.io = io;
+    public PendingActions(Ledger ledger, Host host, Executor thread) {
         this.ledger = ledger;
         this.host = host;
         this.thread = thread;
@@ -131,7 +129,7 @@ public final class PendingActions {
                     fresh.add(arrival.incoming());
                     return new Pending(arrival.action(), arrival.incoming(), nowNanos);
                 });
-                if (join(entry, arrival, nowNanos) && isPrompt) {
+                if (join(entry, arrival.ticket()) && isPrompt) {
                     arrival.ticket().acknowledge();
                 }
             }
@@ -140,14 +138,10 @@ public final class PendingActions {
     }
 
     /** A client that repeats itself to the same node all through a long wait would otherwise hold ever more memory. */
-    private boolean join(Pending entry, Arrival arrival, long nowNanos) {
-        Ticket ticket = arrival.ticket();
+    private boolean join(Pending entry, Ticket ticket) {
         entry.wasAskedFor = true;
         entry.waiters.removeIf(waiter -> waiter.caller().isClosed());
-        boolean waitsAlready = arrival.incoming().isRepeat()
-                && nowNanos - entry.takenNanos > REVIEW_AFTER.toNanos()
-                && entry.waiters.stream().anyMatch(waiter -> waiter.caller().equals(ticket.caller()));
-        if (waitsAlready || entry.waiters.size() >= Limits.MAX_WAITERS_PER_ACTION) {
+        if (entry.waiters.size() >= Limits.MAX_WAITERS_PER_ACTION) {
             ticket.answer(ON_ITS_WAY);
             return false;
         }
@@ -168,7 +162,7 @@ public final class PendingActions {
     public void hand(Receipts receipts) {
         receiptedHeight = receipts.block().header().height();
         var signers = new HashSet<Long>();
-        var answers = new ArrayList<Runnable>();
+        var answers = new HashMap<Executor, List<Runnable>>();
         for (int index = 0; index < receipts.size() && !pending.isEmpty(); index++) {
             Pending entry = pending.get(receipts.actionId(index));
             if (entry != null) {
@@ -181,13 +175,13 @@ public final class PendingActions {
                 debts.placed(entry.action);
                 settle(entry);
                 var receipt = new Response.Receipted(receipts.receipt(index));
-                entry.waiters.forEach(ticket -> answers.add(() -> ticket.answer(receipt)));
+                entry.waiters.forEach(
+                        ticket -> answers.computeIfAbsent(ticket.caller().thread(), _ -> new ArrayList<>())
+                                .add(() -> ticket.answer(receipt)));
             }
         }
-        if (!answers.isEmpty()) {
-            // All at once, so that each connection writes its receipts of the block together.
-            io.post(() -> answers.forEach(Runnable::run));
-        }
+        // All at once, so that each connection writes its receipts of the block together.
+        answers.forEach((io, ofThread) -> io.execute(() -> ofThread.forEach(Runnable::run)));
         tellHost();
     }
 
