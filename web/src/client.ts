@@ -34,7 +34,7 @@ export interface ClientOptions {
   readonly nodes: readonly string[];
   /** A position that no read may go below. From an earlier run, `resume` does better: it gets over a rescue. */
   readonly position?: bigint;
-  /** No node's silence is acted on sooner. Raise it if you keep thousands of actions open. */
+  /** No node's silence is acted on sooner. */
   readonly leastPatienceMillis?: number;
 }
 
@@ -124,7 +124,7 @@ export class Client {
       // This node may be keeping the receipt back, so others are asked for it.
       throw new SecondBest(link.address, "already-used", closed, claim.anchor.header.height, Infinity);
     };
-    const result = await this.nodes.run(ask, trying, "action").catch((error) => {
+    const result = await this.nodes.run(ask, trying, "action", action.signer).catch((error) => {
       throw error instanceof NoAnswer ? new OutcomeUnknown(action, error.last) : error;
     });
     if (result instanceof ActionClosed) throw result;
@@ -149,7 +149,7 @@ export class Client {
     };
     // One refusal fails a whole exchange, so what is left then goes singly.
     const receipts = await this.nodes
-      .run(ask, { ...trying, patienceMillis: BATCH_PATIENCE_MILLIS }, "action")
+      .run(ask, { ...trying, patienceMillis: BATCH_PATIENCE_MILLIS }, "action", actions[0]?.signer)
       .catch((error) => {
         if (!(error instanceof NoAnswer)) throw error;
       });

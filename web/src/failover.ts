@@ -1,6 +1,7 @@
 import { supermajority } from "./blocks.ts";
 import type { NodeLink } from "./node.ts";
-import { type Failover, FailoverPolicy, type Kind } from "./policy.ts";
+import { FailoverPolicy, type Itinerary, type Kind } from "./policy.ts";
+import { SendWindow } from "./send-window.ts";
 import { NoAnswer, SecondBest, Setback } from "./setback.ts";
 import { duration } from "./wire.ts";
 
@@ -38,6 +39,7 @@ const now = () => Math.floor(performance.now());
 /** The nodes that a client knows, asked as the policy says. */
 export class Nodes {
   readonly #policy: FailoverPolicy;
+  readonly #windows: Record<Kind, SendWindow>;
 
   constructor(
     readonly links: NodeLink[],
@@ -50,6 +52,9 @@ export class Nodes {
       duration(leastPatienceMillis, "leastPatienceMillis"),
       Math.random() * 2 ** 31,
     );
+    const alarm = (window: SendWindow, time: number) => setTimeout(() => window.tick(now()), time - now());
+    const windowOf = (kind: Kind) => new SendWindow(this.#policy, kind, alarm);
+    this.#windows = { action: windowOf("action"), read: windowOf("read") };
   }
 
   get current(): NodeLink {
@@ -65,13 +70,19 @@ export class Nodes {
     this.#policy.letDownBy(this.links.indexOf(link), now());
   }
 
-  run<T>(ask: Ask<T>, trying: Trying, kind: Kind = "read"): Promise<T> {
-    return new Attempts(this.links, this.#policy.begin(kind, now()), ask, trying).result();
+  /** If it has to wait, it takes that account's turn. */
+  run<T>(ask: Ask<T>, trying: Trying, kind: Kind = "read", account = 0n): Promise<T> {
+    return new Attempts(this.links, (wake) => this.#windows[kind].begin(account, wake), ask, trying).result();
   }
 
   /** A read that begins at another node with each turn, and not at the one that answered last. */
   runInTurn<T>(ask: Ask<T>, trying: Trying, turn: number): Promise<T> {
-    return new Attempts(this.links, this.#policy.begin("read", now(), turn % this.links.length), ask, trying).result();
+    return new Attempts(
+      this.links,
+      () => this.#policy.begin("read", now(), turn % this.links.length),
+      ask,
+      trying,
+    ).result();
   }
 }
 
@@ -85,6 +96,9 @@ class Attempts<T> {
   readonly #overQuota = new Set<number>();
   readonly #denying = new Set<number>();
   readonly #deadline: number;
+  /** When it gives up if it is still in the line. */
+  readonly #lineDeadline: number;
+  private readonly failover: Itinerary;
   #searchUntil = Infinity;
   /** A busy node refuses repeats, so an action always gets another first copy once this has failed, or is too old. */
   #firstCopy: { readonly node: number; readonly sent: number } | undefined;
@@ -96,12 +110,14 @@ class Attempts<T> {
 
   constructor(
     private readonly links: readonly NodeLink[],
-    private readonly failover: Failover,
+    begin: (wake: () => void) => Itinerary,
     private readonly ask: Ask<T>,
     private readonly trying: Trying,
   ) {
     const { patienceMillis = DEFAULT_PATIENCE_MILLIS } = trying;
     this.#deadline = now() + duration(patienceMillis, "patienceMillis");
+    this.#lineDeadline = Math.max(this.#deadline, now() + LONGEST_TRY_MILLIS);
+    this.failover = begin(() => this.#wake());
   }
 
   async result(): Promise<T> {
@@ -117,6 +133,7 @@ class Attempts<T> {
       this.trying.signal?.removeEventListener("abort", wake);
       for (const { limit } of this.#open.values()) limit.abort();
       this.#open.clear();
+      this.failover.abandoned?.(now());
     }
   }
 
@@ -137,7 +154,11 @@ class Attempts<T> {
     const chosen = this.failover.poll(time);
     this.#reportOverdue();
     for (const node of chosen) this.#send(node);
-    return Math.min(this.failover.due, this.#searchUntil, time < this.#deadline ? this.#deadline : Infinity);
+    if (this.#asked.size === 0) {
+      if (time < this.#lineDeadline) return this.#lineDeadline;
+      throw new NoAnswer(new Setback(this.#link(0).address, "overloaded", "no node has had room for it"));
+    }
+    return Math.min(this.failover.dueAt(), this.#searchUntil, time < this.#deadline ? this.#deadline : Infinity);
   }
 
   #reportOverdue(): void {

@@ -26,15 +26,18 @@ export const TaggedRequest = record({ tag: varint, request: Request });
 
 const PASS = 9;
 
-/** The pass stands after the first tag, and holds for all the requests. */
-export const encodeBatch = (requests: readonly Request[], pass?: Pass) =>
-  concat(
-    ...requests.flatMap((request, tag) => [
-      varint.encode(BigInt(tag)),
-      ...(pass && tag === 0 ? [Uint8Array.of(PASS), Pass.encode(pass)] : []),
-      Request.encode(request),
-    ]),
-  );
+/** Of encoded requests. A pass stands after a tag, and holds from there until the next. */
+export function encodeBatch(asked: readonly { request: Uint8Array; pass: Pass | undefined }[]): Uint8Array {
+  const parts: Uint8Array[] = [];
+  let shown: Pass | undefined;
+  for (const [tag, { request, pass }] of asked.entries()) {
+    parts.push(varint.encode(BigInt(tag)));
+    if (pass && pass !== shown) parts.push(Uint8Array.of(PASS), Pass.encode(pass));
+    shown = pass ?? shown;
+    parts.push(request);
+  }
+  return concat(...parts);
+}
 
 const FIRST_PROBLEMS = [
   "malformed",

@@ -1,22 +1,21 @@
 import { Action } from "./actions.ts";
 import { type Anchor, applyEdit, blockHash, type Header } from "./blocks.ts";
+import { areReads, Exchange, Gatherer, type LooseClaim, Party } from "./exchange.ts";
 import type { Try } from "./failover.ts";
-import { encodeBatch, Frame, type Reply, type Request } from "./frames.ts";
+import type { Frame, Reply, Request } from "./frames.ts";
 import { queries } from "./queries.ts";
 import { Setback } from "./setback.ts";
 import { prove } from "./unproved.ts";
 import type { Verifier } from "./verifier.ts";
 import { Pass, ReadingKeys, Visit } from "./visit.ts";
-import { concat, decode, Reader, toBase64Url, toHex } from "./wire.ts";
+import { concat, decode, toBase64Url, toHex } from "./wire.ts";
 
 /** For all of a node's open answers: room for the largest batch of reads. A lying node could otherwise send for ever. */
 const MAX_RESPONSE_BYTES = 64 << 20;
 /** Four times the longest graph. Parsed, it may take fifty times as much. */
 const MAX_JSON_BYTES = 1 << 20;
 const MAX_EVENT_CHARACTERS = 1 << 20;
-/** That it is taken, its block, and its reply. */
-const FRAMES_PER_REQUEST = 3;
-const [TAKEN] = Frame.encode({ kind: "taken", tag: 0n });
+const SHORT_READS = ["account", "card"];
 
 /** A reply and the block that it claims to reflect. Neither has been checked yet. */
 export interface Claim {
@@ -24,11 +23,11 @@ export interface Claim {
   readonly anchor: Anchor;
 }
 
-type LooseClaim = Pick<Claim, "reply"> & Partial<Claim>;
-
 /** One node's HTTP API. Nothing here tries twice, or believes anything. */
 export class NodeLink {
   readonly visit: Visit;
+  readonly #actions = new Gatherer((parties) => this.#send(parties));
+  readonly #reads = new Gatherer((parties) => this.#send(parties));
   #openBytes = 0;
 
   constructor(
@@ -80,63 +79,72 @@ export class NodeLink {
     return this.verifier.checkAnswer(query, claim.reply.proof, claim.anchor, 0n).time;
   }
 
-  async #exchange(
-    requests: readonly Request[],
-    { signal, onTaken }: Omit<Try, "isRepeat">,
-    pass?: Pass,
-  ): Promise<LooseClaim[]> {
-    const rosters = this.verifier.knownRosters;
-    const epoch = rosters > 1 ? `&epoch=${toHex(this.verifier.epochId.hash)}` : "";
-    // With no Content-Type, a browser sends it to any origin without first asking leave.
-    const response = await this.#fetch(`/v1/batch?rosters=${rosters}${epoch}&acks=1`, {
-      method: "POST",
-      body: Uint8Array.from(encodeBatch(requests, pass)),
-      signal,
-    });
-    // A node begins its response before it has looked at an action, so for that only its first frame counts.
-    if (areReads(requests)) onTaken();
-    const body = await this.#body(response, MAX_RESPONSE_BYTES, (first) => first === TAKEN && onTaken());
-    const claims = new Map<bigint, LooseClaim>();
+  /** Only what is sure to have a short answer shares an exchange. */
+  async #exchange(requests: readonly Request[], attempt: Omit<Try, "isRepeat">, pass?: Pass): Promise<LooseClaim[]> {
+    const party = new Party(requests, attempt, pass);
+    const only = requests.length === 1 ? requests[0] : undefined;
+    if (only && "action" in only) this.#actions.add(party);
+    else if (only?.kind === "read" && SHORT_READS.includes(only.question.kind)) this.#reads.add(party);
+    else this.#send([party]);
+    return party.result;
+  }
+
+  async #send(parties: readonly Party[]): Promise<void> {
+    const exchange = new Exchange(this.address, parties);
+    try {
+      const rosters = this.verifier.knownRosters;
+      const epoch = rosters > 1 ? `&epoch=${toHex(this.verifier.epochId.hash)}` : "";
+      // With no Content-Type, a browser sends it to any origin without first asking leave.
+      const response = await this.#fetch(`/v1/batch?rosters=${rosters}${epoch}&acks=1`, {
+        method: "POST",
+        body: Uint8Array.from(exchange.body),
+        signal: exchange.signal,
+      });
+      // A node begins its response before it has looked at an action, so for that only its own frame counts.
+      for (const { requests, attempt, isOver } of parties) if (!isOver && areReads(requests)) attempt.onTaken();
+      await this.#follow(response, exchange, rosters);
+      exchange.finish();
+    } catch (error) {
+      exchange.fail(error);
+    }
+  }
+
+  async #follow(response: Response, exchange: Exchange, rosters: number): Promise<void> {
     let anchor: Anchor | undefined;
-    let framesLeft = FRAMES_PER_REQUEST * requests.length + 1;
     // A node that does not have our newest epoch sends all of its own.
     let endingEpochs = [0n, BigInt(rosters - 1)];
     let told = this.verifier;
-    for (const reader = new Reader(body); reader.remaining > 0; ) {
-      const frame = Frame.read(reader);
-      if (frame.kind !== "nextEpoch") prove(framesLeft-- > 0, "reply", "it sent more than was asked for");
-      else {
-        const { epoch } = frame.edit.last.header;
-        prove(endingEpochs.includes(epoch), "reply", "it sent a change of roster out of turn");
-        endingEpochs = [epoch + 1n];
+    const take = async (frames: Iterable<Frame>) => {
+      for (const frame of frames) {
+        if (frame.kind === "genesis") await this.verifier.learnGenesis(frame.genesis);
+        else if (frame.kind === "taken") exchange.taken(frame.tag);
+        else if (frame.kind === "reply") exchange.replied(frame.tag, frame.reply, anchor);
+        else if (frame.kind === "nextEpoch") {
+          const { epoch } = frame.edit.last.header;
+          prove(endingEpochs.includes(epoch), "reply", "it sent a change of roster out of turn");
+          endingEpochs = [epoch + 1n];
+          told = await this.#learn(frame, told);
+        } else {
+          anchor = frame.anchor;
+          if (told === this.verifier) continue;
+          const { header, certificate } = anchor;
+          prove(certificate, "signers", "no node signed it");
+          this.verifier.weigh(told, { header, certificate });
+          told = this.verifier;
+        }
       }
-      if (frame.kind === "at" && told !== this.verifier) {
-        const { header, certificate } = frame.anchor;
-        prove(certificate, "signers", "no node signed it");
-        this.verifier.weigh(told, { header, certificate });
-        told = this.verifier;
-      }
-      if (frame.kind === "genesis") await this.verifier.learnGenesis(frame.genesis);
-      else if (frame.kind === "nextEpoch") told = await this.#learn(frame, told);
-      else if (frame.kind === "at") anchor = frame.anchor;
-      else if (frame.kind === "taken") continue;
-      else if (frame.reply.kind === "problem") throw Setback.ofProblem(this.address, frame.reply);
-      else {
-        prove(frame.tag < requests.length && !claims.has(frame.tag), "reply", "it answered what was not asked");
-        claims.set(frame.tag, { reply: frame.reply, anchor });
-      }
+    };
+    for await (const piece of this.#piecesOf(response, MAX_RESPONSE_BYTES)) {
+      await take(exchange.frames(piece));
+      exchange.deliver();
     }
-    return requests.map((_, tag) => {
-      const claim = claims.get(BigInt(tag));
-      prove(claim, "reply", "a request was left without a reply");
-      return claim;
-    });
+    await take(exchange.frames());
   }
 
   async json<T>(path: string, { signal, onTaken }: Try): Promise<T> {
     const response = await this.#get(path, signal);
     onTaken();
-    return JSON.parse(new TextDecoder().decode(await this.#body(response, MAX_JSON_BYTES)));
+    return JSON.parse(await this.#text(response));
   }
 
   /** The data of each server-sent event, until the node hangs up. */
@@ -171,32 +179,29 @@ export class NodeLink {
     // A node may not send us elsewhere. Not "error": with that, Node 20 forgets the signal at its next garbage collection.
     const response = await fetch(this.address + path, { ...options, redirect: "manual" });
     if (response.ok) return response;
-    throw Setback.ofResponse(
-      this.address,
-      response,
-      new TextDecoder().decode(await this.#body(response, MAX_JSON_BYTES)),
-    );
+    throw Setback.ofResponse(this.address, response, await this.#text(response));
   }
 
-  async #body(response: Response, maxBytes: number, onFirstByte?: (byte?: number) => void): Promise<Uint8Array> {
-    const chunks = [];
+  async #text(response: Response): Promise<string> {
+    const pieces = [];
+    for await (const piece of this.#piecesOf(response, MAX_JSON_BYTES)) pieces.push(piece);
+    return new TextDecoder().decode(concat(...pieces));
+  }
+
+  async *#piecesOf(response: Response, maxBytes: number): AsyncGenerator<Uint8Array> {
     let length = 0;
     try {
-      for await (const chunk of chunksOf(response)) {
-        if (length === 0) onFirstByte?.(chunk[0]);
-        length += chunk.length;
-        this.#openBytes += chunk.length;
+      for await (const piece of chunksOf(response)) {
+        length += piece.length;
+        this.#openBytes += piece.length;
         prove(length <= maxBytes && this.#openBytes <= MAX_RESPONSE_BYTES, "reply", "the answer has no end");
-        chunks.push(chunk);
+        yield piece;
       }
-      return concat(...chunks);
     } finally {
       this.#openBytes -= length;
     }
   }
 }
-
-const areReads = (requests: readonly Request[]) => requests.every(({ kind }) => kind !== "submit" && kind !== "repeat");
 
 /** Only a hint of whose key may read it: the node decides. */
 function accountOf(request: Request): bigint | undefined {

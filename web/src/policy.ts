@@ -2,6 +2,8 @@
  * Whom a client asks, and when it asks another (PROTOCOL.md, section 8). It has no sockets, timers or clocks. The Java
  * library's `client.failover` is its twin and gives the reason for each number; docs/failover.txt holds the two alike.
  */
+import type { FaultEvidence } from "./node-loads.ts";
+
 export const LEAST_PATIENCE_MILLIS = 300;
 const LEAST_PATIENCE_IN_A_CROWD_MILLIS = 1_000;
 const ZONE_MILLIS = 60;
@@ -27,10 +29,27 @@ const SCALE = 16;
 const { abs, floor, max, min } = Math;
 
 export type Kind = "action" | "read";
+export type Finding = "none" | "overtaken" | "node outrun";
 type Reach = "near" | "anywhere";
 
+/** One request's way to an answer. Poll it at the start, after each failure, and when it is due. */
+export interface Itinerary {
+  readonly kind: Kind;
+  /** The nodes to ask now. */
+  poll(now: number): number[];
+  /** `Infinity` if only news can change anything. */
+  dueAt(): number;
+  wasOverdue(node: number): boolean;
+  acknowledged(node: number, now: number): void;
+  /** The pause that a node asks for binds the client towards that node only, or one liar could stop it. */
+  failed(node: number, retryAfter: number, now: number): void;
+  answered(node: number, now: number): void;
+  /** It is over, if it was not already. */
+  abandoned?(now: number): void;
+}
+
 /** How long something usually takes, smoothed as TCP smooths its round trips. */
-class Estimate {
+export class Estimate {
   #mean = -1;
   #deviation = 0;
 
@@ -122,6 +141,11 @@ export class FailoverPolicy {
     if (this.#lacksFavourite(now)) this.#favourite = node;
   }
 
+  /** Whether it has proved an action since it last let the device down, if it ever did. */
+  isInGoodStanding(node: number): boolean {
+    return this.#about(node).letdowns === 0;
+  }
+
   isAvoided(node: number, now: number): boolean {
     return now < this.#about(node).avoidedUntil;
   }
@@ -188,10 +212,11 @@ interface Attempt {
   /** When it was acknowledged, or should have been: a node gains no time by being late. */
   taken?: number;
   wasOverdue?: boolean;
+  isWrittenOff?: boolean;
 }
 
 /** One request's attempts. It replaces one that fails, and names more nodes when all are overdue; those stay open. */
-export class Failover {
+export class Failover implements Itinerary {
   readonly #attempts = new Map<number, Attempt>();
   #lacksNodes = false;
   /** An attempt that was still counted on has failed, and is replaced without waiting for the other. */
@@ -209,9 +234,8 @@ export class Failover {
     private restUntil: number,
   ) {}
 
-  /** The nodes to ask now. Call it at the start, after each failure, and when it is `due`. */
   poll(now: number): number[] {
-    if (now < this.due) return [];
+    if (now < this.dueAt()) return [];
     const isFirst = this.#attempts.size === 0;
     const asked = isFirst ? [this.#open(this.firstNode, now)] : [];
     let width = 1;
@@ -235,13 +259,51 @@ export class Failover {
     return asked;
   }
 
-  /** `Infinity` if only news can change anything. */
-  get due(): number {
+  /** In place of `poll`, for a caller that knows a good node, so that one is enough. */
+  askOnly(node: number, now: number): number[] {
+    if (!this.#isOneShort) {
+      this.#noteOverdue(now);
+      this.#stalls = 0;
+    }
+    this.#lacksNodes = false;
+    this.#isOneShort = false;
+    return [this.#open(node, now)];
+  }
+
+  mayAskAnew(node: number): boolean {
+    return !this.#attempts.has(node);
+  }
+
+  lacksAnAttempt(): boolean {
+    return this.#isOneShort || ![...this.#attempts.values()].some(({ isOpen }) => isOpen);
+  }
+
+  /** Whether there is evidence against every open attempt. A node that has been outrun is avoided from then on. */
+  isLetDown(evidence: FaultEvidence, now: number): boolean {
+    for (const [node, attempt] of this.#attempts) {
+      if (!attempt.isOpen || attempt.isWrittenOff) continue;
+      const finding = evidence.against(node, attempt.sent, attempt.taken !== undefined, now);
+      if (finding === "none") return false;
+      attempt.isWrittenOff = true;
+      if (finding === "node outrun") this.policy.letDownBy(node, now);
+    }
+    return true;
+  }
+
+  /** Of a node that has been asked. */
+  sentAt(node: number): number {
+    return (this.#attempts.get(node) as Attempt).sent;
+  }
+
+  dueAt(): number {
     if (this.#isOneShort) return this.restUntil;
     if (this.#staggeredAt !== Infinity) return max(this.#staggeredAt, this.restUntil);
-    const untils = (isOpen: boolean) =>
-      [...this.#attempts.values()].filter((attempt) => attempt.isOpen === isOpen).map(({ until }) => until);
-    return max(this.restUntil, ...untils(true), this.#lacksNodes ? min(...untils(false)) : -Infinity);
+    let [due, firstFree] = [this.restUntil, Infinity];
+    for (const { isOpen, until } of this.#attempts.values()) {
+      if (isOpen) due = max(due, until);
+      else firstFree = min(firstFree, until);
+    }
+    return this.#lacksNodes ? max(due, firstFree) : due;
   }
 
   wasOverdue(node: number): boolean {
@@ -258,7 +320,6 @@ export class Failover {
     attempt.until = max(attempt.until, attempt.taken + patience);
   }
 
-  /** The pause that a node asks for binds the client towards that node only, or one liar could stop it. */
   failed(node: number, retryAfter: number, now: number): void {
     const attempt = this.#attempts.get(node);
     if (!attempt?.isOpen) return;

@@ -51,7 +51,7 @@ export class Verifier {
   #keys = new BlockKeys();
   /** By header and certificate together, so that a spoiled certificate cannot ride on a good one. */
   readonly #checked = new Set<string>();
-  /** A feed's entries share one object, by the thousand. */
+  /** A feed's entries share one header and certificate by the thousand, and so do a gateway's answers. */
   #lastChecked: CertifiedHeader | undefined;
 
   /** Among `#changes`, once they have been looked for. */
@@ -296,7 +296,7 @@ export class Verifier {
       !equal(blockHash(this.network, header), blockHash(this.network, end));
     const isAbandoned = start && roster.version === 1n && header.time < start.time;
     prove(!isGivenUp && !isAbandoned, "roster", "a rescue has put another block in its place");
-    if (certified === this.#lastChecked) return;
+    if (header === this.#lastChecked?.header && certificate === this.#lastChecked.certificate) return;
     const name = toHex(CertifiedHeader.encode(certified));
     if (this.#checked.has(name)) {
       this.#lastChecked = certified;

@@ -18,9 +18,9 @@ test("the failover policy decides as the Java library's does", () => {
     else if (what === "taken") request.acknowledged(Number(node), time);
     else if (what === "failed") request.failed(Number(node), extra, time);
     else if (what === "answered") request.answered(Number(node), time);
-    else assert.equal(request.due, time, line);
+    else assert.equal(request.dueAt(), time, line);
     if (what === "answered" || what === "found") continue;
     const asked = request.poll(time).join(", ");
-    assert.equal(`ask [${asked}], due ${request.due === Infinity ? "never" : request.due}`, decision, line);
+    assert.equal(`ask [${asked}], due ${request.dueAt() === Infinity ? "never" : request.dueAt()}`, decision, line);
   }
 });

@@ -13,7 +13,7 @@ public record Patience(Duration askAnotherAfter, Duration giveUpAfter) {
     public static final Patience STANDARD =
             new Patience(Duration.ofMillis(FailoverPolicy.LEAST_PATIENCE_MILLIS), Duration.ofSeconds(90));
 
-    /** For a sender with thousands of actions open, which wait behind each other: copies would only add to the load. */
+    /** For large requests and answers, such as the batches of a pay run, whose copies cost much. */
     public static final Patience BULK = new Patience(Duration.ofSeconds(2), STANDARD.giveUpAfter());
 
     public Patience givingUpAfter(Duration limit) {

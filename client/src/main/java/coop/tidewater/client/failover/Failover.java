@@ -3,26 +3,21 @@ package coop.tidewater.client.failover;
 import coop.tidewater.client.failover.FailoverPolicy.Reach;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One request's attempts. Its rule: replace an attempt that fails, and when all are overdue ask more nodes. An attempt is overdue if
  * its node has not acknowledged it in about one and a half round trips, or has and then stalls. It stays open all the same,
  * so a slow node can still win.
- *
- * <p>Whoever drives it calls {@link #poll} at the start, after each failure, and at {@link #dueMillis}; sends the request to
- * the nodes that it gives, as a repeat after the very first; and reports what comes back. When to give up is the driver's
- * choice.
  */
-public final class Failover {
+public final class Failover implements Itinerary {
     public enum Kind {
         /** Acknowledged at once, and answered when the network has agreed. */
         ACTION,
         /** Answered at once. */
         READ
     }
-
-    public static final long NEVER = Long.MAX_VALUE;
 
     /**
      * With a third of the nodes faulty, one more would fail a third of those who have waited already, and two a ninth. A read
@@ -55,6 +50,7 @@ public final class Failover {
         boolean isOpen;
         boolean isAcknowledged;
         boolean wasOverdue;
+        boolean isWrittenOff;
         long sentMillis;
         /** When it was acknowledged, or should have been: a node gains no time by being late. */
         long takenMillis;
@@ -70,6 +66,7 @@ public final class Failover {
     private final Kind kind;
     private final int firstNode;
     private final List<Attempt> attempts = new ArrayList<>(1);
+    private final FirstCopy firstCopy = new FirstCopy();
     private long restUntilMillis;
     private boolean lacksNodes;
     /** An attempt that was still counted on has failed, and is replaced without waiting for the other. */
@@ -88,11 +85,12 @@ public final class Failover {
         this.restUntilMillis = nowMillis;
     }
 
+    @Override
     public Kind kind() {
         return kind;
     }
 
-    /** The nodes to ask now. It may be called at any time. */
+    @Override
     public List<Integer> poll(long nowMillis) {
         if (nowMillis < dueMillis()) {
             return List.of();
@@ -124,12 +122,53 @@ public final class Failover {
         return asked;
     }
 
+    /** In place of {@link #poll}, for a caller that knows a good node, so that one is enough. */
+    List<Integer> askOnly(int node, long nowMillis) {
+        if (!isOneShort) {
+            noteOverdue(nowMillis);
+            stalls = 0; // Its next copy waits for evidence too, so it needs no longer patience.
+        }
+        lacksNodes = false;
+        isOneShort = false;
+        return List.of(open(node, nowMillis));
+    }
+
+    boolean mayAskAnew(int node) {
+        return attemptAt(node) == null;
+    }
+
+    boolean lacksAnAttempt() {
+        return isOneShort || attempts.stream().noneMatch(attempt -> attempt.isOpen);
+    }
+
+    /** Whether there is evidence against every open attempt. A node that has been outrun is avoided from then on. */
+    boolean isLetDown(FaultEvidence evidence, long nowMillis) {
+        for (Attempt attempt : attempts) {
+            if (attempt.isOpen && !attempt.isWrittenOff) {
+                var finding = evidence.against(attempt.node, attempt.sentMillis, attempt.isAcknowledged, nowMillis);
+                if (finding == FaultEvidence.Finding.NONE) {
+                    return false;
+                }
+                attempt.isWrittenOff = true;
+                if (finding == FaultEvidence.Finding.NODE_OUTRUN) {
+                    policy.letDownBy(attempt.node, nowMillis);
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Of a node that has been asked. */
+    long sentMillis(int node) {
+        return Objects.requireNonNull(attemptAt(node)).sentMillis;
+    }
+
     private int stagger(long nowMillis) {
         staggeredMillis = ++staggered < NODES_AFTER_A_FIRST_STALL ? nowMillis + STAGGER_MILLIS : NEVER;
         return 1;
     }
 
-    /** When {@link #poll} may next give a node, unless something is heard first; or {@link #NEVER}. */
+    @Override
     public long dueMillis() {
         if (isOneShort) {
             return restUntilMillis;
@@ -149,7 +188,12 @@ public final class Failover {
         return lacksNodes ? Math.max(due, firstFree) : due;
     }
 
-    /** The node says that it has taken the request. This only ever puts {@link #dueMillis} off. */
+    @Override
+    public boolean sendsRepeat(int node, long nowMillis) {
+        return firstCopy.sendsRepeat(node, nowMillis);
+    }
+
+    @Override
     public void acknowledged(int node, long nowMillis) {
         Attempt attempt = attemptAt(node);
         if (attempt != null && attempt.isOpen && !attempt.isAcknowledged) {
@@ -164,13 +208,9 @@ public final class Failover {
         }
     }
 
-    /**
-     * The node refused, lied or could not be reached.
-     *
-     * @param retryAfterMillis how long it asked to be left alone, or 0. That binds the client towards this node only, or
-     *     one liar could stop it.
-     */
+    @Override
     public void failed(int node, long retryAfterMillis, long nowMillis) {
+        firstCopy.failedAt(node);
         Attempt attempt = attemptAt(node);
         if (attempt != null && attempt.isOpen) {
             attempt.isOpen = false;
@@ -185,7 +225,7 @@ public final class Failover {
         }
     }
 
-    /** The node's answer has been verified, and the request is over. */
+    @Override
     public void answered(int node, long nowMillis) {
         Attempt attempt = attemptAt(node);
         if (attempt == null) {
@@ -239,6 +279,7 @@ public final class Failover {
         attempt.isOpen = true;
         attempt.isAcknowledged = false;
         attempt.wasOverdue = false;
+        attempt.isWrittenOff = false;
         attempt.sentMillis = nowMillis;
         // If nobody is heard, the device's own link may be slow or down, so each silence buys the next nodes more time.
         attempt.untilMillis = nowMillis + policy.acknowledgementMillis(node, nowMillis) * (2 + silences * silences) / 2;

@@ -6,6 +6,12 @@
  * <pre>
  * FailoverPolicy   what one device has learnt of the nodes
  * Failover         one request's attempts
+ * FirstCopy        which of its copies are called repeats
+ * SendWindow       all of a client's requests: which wait, and which may be copied
+ * Credits          which node has room
+ * FairLine         whose turn it is
+ * BulkLimit        how much a treasury may have under way
+ * FaultEvidence    whether a node fails, or the network is slow
  * Estimate         how long something usually takes
  * </pre>
  */

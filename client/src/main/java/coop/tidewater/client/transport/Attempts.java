@@ -5,6 +5,7 @@ import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.OutdatedException;
 import coop.tidewater.client.failover.Failover;
+import coop.tidewater.client.failover.Itinerary;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.roster.Roster;
@@ -18,10 +19,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the nodes that a {@link Failover} names until one proves an answer, and decides when to stop. It runs on the client's
+ * Asks the nodes that a {@link Itinerary} names until one proves an answer, and decides when to stop. It runs on the client's
  * one thread.
  *
  * <p>A node's "no" proves nothing, however many say it: the nodes that a client happens to know may all lie. Enough of them
@@ -47,26 +49,28 @@ public final class Attempts<T> {
     private final BitSet waitingFor = new BitSet();
     private final BitSet failed = new BitSet();
     private final Map<Code, BitSet> naysayers = new EnumMap<>(Code.class);
-    private final Failover failover;
-    private final FirstCopy firstCopy = new FirstCopy();
+    private final Itinerary failover;
 
     private long deadlineMillis;
     private boolean mayHaveBeenTaken;
     private LedgerException telling = new LedgerException(Code.UNREACHABLE, "no node answered in time");
     private @Nullable Future<?> timer;
 
-    /** @param mayBeTrusted the first node may show this client what all others rightly refuse it */
+    /**
+     * @param begin is given what wakes this request
+     * @param mayBeTrusted the first node may show this client what all others rightly refuse it
+     */
     public Attempts(
             List<NodeClient> nodes,
             Ask<T> ask,
-            Failover failover,
+            Function<Runnable, Itinerary> begin,
             boolean mayBeTrusted,
             long deadlineMillis,
             ScheduledExecutorService thread,
             CompletableFuture<T> result) {
         this.nodes = nodes;
         this.ask = ask;
-        this.failover = failover;
+        this.failover = begin.apply(this::proceed);
         this.mayBeTrusted = mayBeTrusted;
         this.isAction = failover.kind() == Failover.Kind.ACTION;
         this.deadlineMillis = deadlineMillis;
@@ -92,14 +96,13 @@ public final class Attempts<T> {
     }
 
     private void send(int node) {
-        boolean isRepeat = firstCopy.sendsRepeat(node, nowMillis());
+        boolean isRepeat = failover.sendsRepeat(node, nowMillis());
         waitingFor.set(node);
         ask.at(nodes.get(node), isRepeat, () -> failover.acknowledged(node, nowMillis()))
                 .whenComplete((value, failure) -> {
                     if (result.isDone()) {
-                        return;
-                    }
-                    if (failure == null) {
+                        failover.abandoned(nowMillis()); // Its caller may have cancelled it.
+                    } else if (failure == null) {
                         cancelTimer();
                         failover.answered(node, nowMillis());
                         result.complete(value);
@@ -114,7 +117,6 @@ public final class Attempts<T> {
         long now = nowMillis();
         waitingFor.clear(node);
         failed.set(node);
-        firstCopy.failedAt(node);
         failover.failed(node, failure.retryAfterMillis(), now);
         mayHaveBeenTaken |= isAction && !failure.code().isRefusal();
         if (saysMore(failure, telling)) {
@@ -170,6 +172,7 @@ public final class Attempts<T> {
 
     /** Even an action that reached nobody now may have been sent before, by this program or another. */
     private void giveUp() {
+        failover.abandoned(nowMillis());
         result.completeExceptionally(
                 isAction && !(telling instanceof ActionClosedException)
                         ? LedgerException.unknownAfter(telling)

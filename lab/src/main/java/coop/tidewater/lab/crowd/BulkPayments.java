@@ -90,7 +90,7 @@ final class BulkPayments implements PayRun {
         Recorder.Sent entered = recorder.enter(action, stage.cast().natureOf(action.operation()));
         int firstNode = part == 0 ? stage.cast().homeOf(treasury) : policy.favourite(sentMillis);
         var pursuit = new LibraryFailover(policy.begin(Failover.Kind.ACTION, firstNode, sentMillis));
-        errands.start(pursuit, sentSeconds + giveUpSeconds, new Errand.Task() {
+        errands.start(_ -> pursuit, sentSeconds + giveUpSeconds, new Errand.Task() {
             @Override
             public void send(int node, boolean isRepeat, NodeApi.Listener listener) {
                 recorder.submit(entered, isRepeat, node, listener);

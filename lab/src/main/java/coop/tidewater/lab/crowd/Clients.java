@@ -21,7 +21,7 @@ public final class Clients {
     private final long[] probesSigned;
 
     public Clients(Stage stage, Timers timers, NodeApi nodes, ClientHistory history) {
-        this(stage, timers, nodes, history, new Gateways(stage.nodes()), Room.unbounded());
+        this(stage, timers, nodes, history, Room.unbounded());
     }
 
     /**
@@ -29,12 +29,12 @@ public final class Clients {
      *
      * @param room a request that does not fit when it falls due is given up unsent
      */
-    public Clients(Stage stage, Timers timers, NodeApi nodes, ClientHistory history, Gateways gateways, Room room) {
+    public Clients(Stage stage, Timers timers, NodeApi nodes, ClientHistory history, Room room) {
         this.stage = stage;
         this.timers = timers;
         tally = Tally.empty(stage.workload());
         recorder = new Recorder(stage, timers, nodes, tally, history);
-        errands = new Errands(stage, timers, tally, gateways, room);
+        errands = new Errands(stage, timers, tally, room);
         crowd = new Crowd(stage, timers, recorder, errands, tally);
         probesSigned = new long[stage.nodes()];
         List<Workload.Batch> batches = stage.workload().batches();

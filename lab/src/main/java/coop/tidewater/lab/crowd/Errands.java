@@ -4,6 +4,9 @@ import coop.tidewater.client.failover.Failover;
 import coop.tidewater.client.failover.FailoverPolicy;
 import coop.tidewater.lab.workload.Traffic.Retry;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +19,11 @@ final class Errands {
     /** What each account's own device has learnt, by its number. A map of millions would stall this thread as it grew. */
     private @Nullable FailoverPolicy[] policies = new FailoverPolicy[0];
 
-    private final Gateways gateways;
+    private final Map<Integer, Gateway> gateways = new HashMap<>();
     private final Room room;
     private int open;
 
-    Errands(Stage stage, Timers timers, Tally tally, Gateways gateways, Room room) {
-        this.gateways = gateways;
+    Errands(Stage stage, Timers timers, Tally tally, Room room) {
         this.room = room;
         this.stage = stage;
         this.timers = timers;
@@ -30,14 +32,19 @@ final class Errands {
     }
 
     void start(long account, Failover.Kind kind, double dueSeconds, Retry retry, int firstNode, Errand.Task task) {
-        Pursuit pursuit = switch (stage.variation().client()) {
+        Function<Runnable, Pursuit> begin = wake -> switch (stage.variation().client()) {
             case FIXED -> new FixedRetries(retry, firstNode, stage.nodes(), random);
-            case LIBRARY -> new LibraryFailover(policyOf(account).begin(kind, firstNode, nowMillis()));
+            case LIBRARY ->
+                new LibraryFailover(
+                        stage.hasDevice(account, timers.seconds())
+                                ? policyOf(account).begin(kind, firstNode, nowMillis())
+                                : gatewayAt(firstNode).begin(kind, account, wake));
         };
-        start(pursuit, dueSeconds + retry.giveUpSeconds(), task);
+        start(begin, dueSeconds + retry.giveUpSeconds(), task);
     }
 
-    void start(Pursuit pursuit, double giveUpSeconds, Errand.Task task) {
+    /** @param begin is given what has the errand polled */
+    void start(Function<Runnable, Pursuit> begin, double giveUpSeconds, Errand.Task task) {
         if (!room.fitsARequest()) {
             // Not from within the call, as no other end comes.
             timers.at(timers.seconds(), () -> task.gaveUp(Tally.UNSENT));
@@ -45,17 +52,18 @@ final class Errands {
         }
         open++;
         room.addRequests(1);
-        new Errand(this, timers, pursuit, task, giveUpSeconds).poll();
+        new Errand(this, timers, begin, task, giveUpSeconds).poll();
     }
 
-    /** A device with the library chooses even its first node, and a gateway once it has too much for one. The fixed client takes the one that the workload drew. */
+    /** A device with the library chooses even its first node. Others begin with the one that the workload drew. */
     int firstNode(long account, int drawnNode) {
-        if (stage.variation().client() != ClientKind.LIBRARY) {
-            return drawnNode;
-        }
-        return stage.hasDevice(account, timers.seconds())
+        return stage.variation().client() == ClientKind.LIBRARY && stage.hasDevice(account, timers.seconds())
                 ? policyOf(account).favourite(nowMillis())
-                : gateways.firstNode(drawnNode, nowMillis());
+                : drawnNode;
+    }
+
+    private Gateway gatewayAt(int usual) {
+        return gateways.computeIfAbsent(usual, _ -> new Gateway(stage, timers, usual, random));
     }
 
     int open() {
@@ -109,9 +117,7 @@ final class Errands {
     /** A device is taken to have measured a few drawn nodes on an earlier visit, as the library does. */
     private FailoverPolicy newPolicy(long account) {
         var policy = new FailoverPolicy(stage.nodes(), random.nextInt());
-        if (stage.hasDevice(account, timers.seconds())) {
-            LibraryFailover.introduceNodes(policy, stage.cast().homeOf((int) account), random);
-        }
+        LibraryFailover.introduceNodes(policy, stage.cast().homeOf((int) account), _ -> true, random);
         return policy;
     }
 

@@ -1,13 +1,13 @@
 package coop.tidewater.lab.crowd;
 
-import coop.tidewater.client.failover.Failover;
 import coop.tidewater.client.failover.FailoverPolicy;
-import coop.tidewater.client.transport.FirstCopy;
+import coop.tidewater.client.failover.Itinerary;
 import coop.tidewater.lab.wan.Sites;
 import coop.tidewater.lab.workload.Shuffles;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /** The client libraries' own policy code, on the run's clock. */
@@ -22,25 +22,31 @@ final class LibraryFailover implements Pursuit {
 
     private record Attempt(int node, double silenceEndSeconds) {}
 
-    private final Failover failover;
-    private final FirstCopy firstCopy = new FirstCopy();
+    private final Itinerary failover;
 
     /** The latest at each node, the oldest first. Asking one node again must not put off giving another up. */
     private final Queue<Attempt> attempts = new ArrayDeque<>(1);
 
-    LibraryFailover(Failover failover) {
+    LibraryFailover(Itinerary failover) {
         this.failover = failover;
     }
 
     /** As if it had drawn a few nodes and measured them, from the site of that one. */
-    static void introduceNodes(FailoverPolicy policy, int home, RandomGenerator lots) {
+    static void introduceNodes(FailoverPolicy policy, int home, IntPredicate isUnlisted, RandomGenerator lots) {
         for (int node : Shuffles.distinct(FailoverPolicy.NODES_DRAWN, policy.nodeCount(), lots)) {
-            policy.introduce(node, Sites.roundTripMillis(home, node));
+            if (isUnlisted.test(node)) {
+                policy.introduce(node, Sites.roundTripMillis(home, node));
+            }
         }
     }
 
     static long millis(double seconds) {
         return (long) (seconds * MILLIS_PER_SECOND);
+    }
+
+    /** The middle of that millisecond, which no rounding takes for the one before. */
+    static double seconds(long millis) {
+        return (millis + 0.5) / MILLIS_PER_SECOND;
     }
 
     @Override
@@ -60,15 +66,14 @@ final class LibraryFailover implements Pursuit {
                 : attempts.element().silenceEndSeconds();
     }
 
-    /** The middle of that millisecond, which no rounding takes for the one before. */
     @Override
     public double dueSeconds() {
-        return Math.min(silenceEndSeconds(), (failover.dueMillis() + 0.5) / MILLIS_PER_SECOND);
+        return Math.min(silenceEndSeconds(), seconds(failover.dueMillis()));
     }
 
     @Override
     public boolean sendsRepeat(int node, boolean wasSentBefore, double seconds) {
-        return firstCopy.sendsRepeat(node, millis(seconds));
+        return failover.sendsRepeat(node, millis(seconds));
     }
 
     @Override
@@ -78,7 +83,6 @@ final class LibraryFailover implements Pursuit {
 
     @Override
     public boolean failed(int node, long retryAfterMillis, double seconds) {
-        firstCopy.failedAt(node);
         failover.failed(node, retryAfterMillis, millis(seconds));
         return true;
     }
@@ -86,5 +90,10 @@ final class LibraryFailover implements Pursuit {
     @Override
     public void answered(int node, double seconds) {
         failover.answered(node, millis(seconds));
+    }
+
+    @Override
+    public void abandoned(double seconds) {
+        failover.abandoned(millis(seconds));
     }
 }

@@ -23,4 +23,6 @@ interface Pursuit {
     }
 
     default void answered(int node, double seconds) {}
+
+    default void abandoned(double seconds) {}
 }

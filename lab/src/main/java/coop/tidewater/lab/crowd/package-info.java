@@ -6,7 +6,7 @@
  * What is played    Stage, Cast, Share, CastFounding, FullQuotas, Variation, ClientKind, ClientOption
  * What falls due    DueRequests, Cue
  * The clients       Crowd, PayRun, SinglePayments, Window, BulkPayments, Probe, KeptConnections
- * Asking again      Errand, Errands, Pursuit, Room, FixedRetries, LibraryFailover, Gateways
+ * Asking again      Errand, Errands, Pursuit, Room, FixedRetries, LibraryFailover, Gateway
  * What came of it   Reply, Recorder, Reservoir, Tally, Waits, Performance
  * </pre>
  */

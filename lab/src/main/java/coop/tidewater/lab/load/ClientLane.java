@@ -2,7 +2,6 @@ package coop.tidewater.lab.load;
 
 import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.crowd.Clients;
-import coop.tidewater.lab.crowd.Gateways;
 import coop.tidewater.lab.crowd.NodeApi;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Probe;
@@ -44,14 +43,13 @@ final class ClientLane {
             SocketNodes shared,
             Optional<Devices> devices,
             ClientHistory history,
-            Gateways gateways,
             Room room) {
         this.stage = stage;
         this.script = script;
         loop = shared.loop();
         withDevices = devices.map(own -> new DeviceNodes(shared, own, stage));
         NodeApi nodes = withDevices.isPresent() ? withDevices.get() : shared;
-        clients = new Clients(stage, loop, nodes, history, gateways, room);
+        clients = new Clients(stage, loop, nodes, history, room);
     }
 
     /** @param onServed told of each of this lane's nodes as it serves again after a fault */

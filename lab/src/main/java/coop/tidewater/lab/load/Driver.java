@@ -2,7 +2,6 @@ package coop.tidewater.lab.load;
 
 import coop.tidewater.lab.check.ClientHistory;
 import coop.tidewater.lab.check.Findings;
-import coop.tidewater.lab.crowd.Gateways;
 import coop.tidewater.lab.crowd.Performance;
 import coop.tidewater.lab.crowd.Room;
 import coop.tidewater.lab.crowd.Stage;
@@ -71,7 +70,6 @@ public final class Driver implements AutoCloseable {
             throws InterruptedException, ExecutionException {
         Room room = Room.inHeapOf(Runtime.getRuntime().maxMemory());
         var lines = new ProgressLines(lanes.count(), progress);
-        var gateways = new Gateways(stage.nodes());
         var running = new CountDownLatch(lanes.count());
         ExecutorService threads = Executors.newThreadPerTaskExecutor(
                 Thread.ofPlatform().name("lane-", 0).daemon().factory());
@@ -85,7 +83,6 @@ public final class Driver implements AutoCloseable {
                             new SocketNodes(connections.get(lanes.connectionSetOf(index)), new Loop(clock, signers)),
                             devices,
                             histories.get(index),
-                            gateways,
                             room);
                     lane.probeAfter(faults, onServed);
                     return lane.run(lines, running);

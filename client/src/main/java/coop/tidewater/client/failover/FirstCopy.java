@@ -1,4 +1,4 @@
-package coop.tidewater.client.transport;
+package coop.tidewater.client.failover;
 
 import coop.tidewater.protocol.api.Request;
 
@@ -7,7 +7,7 @@ import coop.tidewater.protocol.api.Request;
  * has one first copy under way at a time, and gets another once that has failed, or has had its time. Its node may be stuck,
  * and in a large network no other is asked twice, so none would find a repeat overdue.
  */
-public final class FirstCopy {
+final class FirstCopy {
     private static final int NOBODY = -1;
 
     private static final long FIRST_PATIENCE_MILLIS = 6_000;
@@ -17,7 +17,7 @@ public final class FirstCopy {
     private long sentMillis;
 
     /** Notes that a copy is sent to that node now, and says whether it is a repeat. */
-    public boolean sendsRepeat(int node, long nowMillis) {
+    boolean sendsRepeat(int node, long nowMillis) {
         if (holder != NOBODY && nowMillis - sentMillis < patienceMillis) {
             return true;
         }
@@ -29,7 +29,7 @@ public final class FirstCopy {
         return false;
     }
 
-    public void failedAt(int node) {
+    void failedAt(int node) {
         holder = node == holder ? NOBODY : holder;
     }
 }

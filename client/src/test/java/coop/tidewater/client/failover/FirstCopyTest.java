@@ -1,8 +1,7 @@
-package coop.tidewater.client;
+package coop.tidewater.client.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.client.transport.FirstCopy;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -1,0 +1,256 @@
+/**
+ * All of one client's requests of one kind: excess waits here, and only evidence causes a copy. It has no sockets, timers or clocks.
+ * The Java library's `SendWindow` is its twin and gives the reason for each number; docs/window.txt holds the two alike.
+ */
+import { BulkLimit, FairLine } from "./fair-line.ts";
+import { Credits, FaultEvidence, NOBODY } from "./node-loads.ts";
+import type { Failover, FailoverPolicy, Itinerary, Kind } from "./policy.ts";
+
+const SCOUTS = 4;
+const SCOUT_MILLIS = 2_000;
+const CONTROL_MILLIS = 100;
+const CONTROL_NODES = 3;
+const BULK_FROM = 64;
+const TICK_MILLIS = 25;
+
+interface Outgoing {
+  readonly account: bigint;
+  readonly wake: () => void;
+  /** The nodes whose credit it holds. */
+  readonly owing: Set<number>;
+  /** Undefined until it leaves the line. */
+  failover: Failover | undefined;
+  toSend: number[];
+  begun: number;
+  state: "new" | "joining" | "joined" | "over";
+  isBulk: boolean;
+  isScout: boolean;
+  isHeld: boolean;
+}
+
+export class SendWindow {
+  readonly #credits: Credits;
+  readonly #evidence = new FaultEvidence();
+  readonly #bulkLimit = new BulkLimit();
+  readonly #line = new FairLine<Outgoing>();
+  readonly #bulkLine = new FairLine<Outgoing>();
+  readonly #openByAccount = new Map<bigint, number>();
+  readonly #lastControls: number[] = [];
+  #held: Outgoing[] = [];
+  #scouts: { readonly request: Outgoing; readonly until: number }[] = [];
+  #othersUnderWay = 0;
+  #bulkUnderWay = 0;
+  #turn = 0;
+  #lastAnswerer = NOBODY;
+  #controlAt = -Infinity;
+  #isAlarmSet = false;
+  #isAdmitting = false;
+
+  /** `alarm` has `tick` called at that time. */
+  constructor(
+    private readonly policy: FailoverPolicy,
+    private readonly kind: Kind,
+    private readonly alarm: (window: SendWindow, time: number) => void,
+  ) {
+    this.#credits = new Credits(policy);
+  }
+
+  /** The request takes that account's turn. `wake` has it polled, since its turn or the evidence has come. */
+  begin(account: bigint, wake: () => void): Itinerary {
+    const request: Outgoing = {
+      account,
+      wake,
+      owing: new Set(),
+      failover: undefined,
+      toSend: [],
+      begun: 0,
+      state: "new",
+      isBulk: false,
+      isScout: false,
+      isHeld: false,
+    };
+    return {
+      kind: this.kind,
+      poll: (now) => this.#poll(request, now),
+      dueAt: () => (request.isHeld ? Infinity : (request.failover?.dueAt() ?? Infinity)),
+      wasOverdue: (node) => request.failover?.wasOverdue(node) ?? false,
+      acknowledged: (node, now) => this.#acknowledged(request, node, now),
+      failed: (node, retryAfter, now) => this.#failed(request, node, retryAfter, now),
+      answered: (node, now) => this.#answered(request, node, now),
+      abandoned: (now) => this.#end(request, now),
+    };
+  }
+
+  tick(now: number): void {
+    this.#isAlarmSet = false;
+    const held = this.#held;
+    this.#held = [];
+    for (const request of held) {
+      request.isHeld = isOverdue(request, now) && !this.#mayBeCopied(request, now);
+      if (request.isHeld) this.#held.push(request);
+      else if (request.state !== "over") request.wake();
+    }
+    this.#admit(now);
+  }
+
+  #poll(request: Outgoing, now: number): number[] {
+    if (request.state === "new") this.#join(request, now);
+    else if (request.toSend.length === 0 && isOverdue(request, now)) this.#copyOrHold(request, now);
+    return request.toSend.splice(0);
+  }
+
+  #join(request: Outgoing, now: number): void {
+    const { account } = request;
+    request.isBulk =
+      this.kind === "action" && (this.#countOpen(account, 1) > BULK_FROM || this.#bulkLine.holds(account));
+    (request.isBulk ? this.#bulkLine : this.#line).add(account, request);
+    request.state = "joining";
+    this.#admit(now);
+    request.state = "joined";
+  }
+
+  #admit(now: number): void {
+    if (this.#isAdmitting) return;
+    this.#isAdmitting = true;
+    for (;;) {
+      const mayBulkGo = !this.#bulkLine.isEmpty && this.#bulkLimit.admits(this.#bulkUnderWay, this.#othersUnderWay);
+      if ((!mayBulkGo && this.#line.isEmpty) || this.#nodeWithRoom(now) === NOBODY) break;
+      this.#turn = (this.#turn + 1) % 3;
+      const next = (mayBulkGo && (this.#turn > 0 || this.#line.isEmpty) ? this.#bulkLine : this.#line).remove();
+      if (next.state !== "over") this.#leaveTheLine(next, now);
+    }
+    this.#isAdmitting = false;
+    if (!this.#line.isEmpty || !this.#bulkLine.isEmpty || this.#held.length > 0) this.#setAlarm(now);
+  }
+
+  #leaveTheLine(request: Outgoing, now: number): void {
+    const node = this.#firstNode(now);
+    const failover = this.policy.begin(this.kind, now, node);
+    request.failover = failover;
+    request.begun = now;
+    this.#send(request, this.#isBusy ? failover.askOnly(node, now) : failover.poll(now));
+    this.#countUnderWay(request, 1);
+    if (request.state !== "joining") request.wake();
+  }
+
+  get #isBusy(): boolean {
+    return this.#othersUnderWay + this.#bulkUnderWay >= SCOUTS;
+  }
+
+  #nodeWithRoom(now: number): number {
+    const usual = this.policy.favourite(now);
+    return this.#isBusy ? this.#credits.withRoom(usual, now) : usual;
+  }
+
+  #firstNode(now: number): number {
+    const node = this.#nodeWithRoom(now);
+    if (this.kind === "read" || !this.#isBusy || now < this.#controlAt) return node;
+    this.#controlAt = now + CONTROL_MILLIS;
+    const usual = this.policy.favourite(now);
+    const second =
+      node !== usual && !this.policy.isAvoided(usual, now)
+        ? usual
+        : this.#credits.spare(usual, (other) => other !== node && !this.#lastControls.includes(other), now);
+    if (this.#lastControls.push(second) === CONTROL_NODES) this.#lastControls.shift();
+    return second === NOBODY ? node : second;
+  }
+
+  #copyOrHold(request: Outgoing, now: number): void {
+    const failover = request.failover as Failover;
+    if (!this.#mayBeCopied(request, now)) {
+      if (!request.isHeld) this.#held.push(request);
+      request.isHeld = true;
+      this.#setAlarm(now);
+    } else if (request.isScout || !this.#isBusy) {
+      this.#send(request, failover.poll(now));
+    } else {
+      const isNew = (node: number) => failover.mayAskAnew(node);
+      const node =
+        this.#lastAnswerer !== NOBODY && isNew(this.#lastAnswerer)
+          ? this.#lastAnswerer
+          : this.#credits.spare(this.policy.favourite(now), isNew, now);
+      this.#send(request, node === NOBODY ? failover.poll(now) : failover.askOnly(node, now));
+    }
+  }
+
+  #mayBeCopied(request: Outgoing, now: number): boolean {
+    const failover = request.failover as Failover;
+    if (request.isScout || failover.lacksAnAttempt() || failover.isLetDown(this.#evidence, now)) return true;
+    this.#scouts = this.#scouts.filter((scout) => scout.request.state !== "over" && scout.until > now);
+    request.isScout = this.#scouts.length < SCOUTS;
+    if (request.isScout) this.#scouts.push({ request, until: now + SCOUT_MILLIS });
+    return request.isScout;
+  }
+
+  #send(request: Outgoing, nodes: number[]): void {
+    request.toSend = nodes;
+    for (const node of nodes) {
+      request.owing.add(node);
+      this.#credits.take(node);
+    }
+  }
+
+  #acknowledged(request: Outgoing, node: number, now: number): void {
+    if (request.state === "over") return;
+    request.failover?.acknowledged(node, now);
+    this.#heardFrom(request, node, now);
+    this.#admit(now);
+  }
+
+  #heardFrom(request: Outgoing, node: number, now: number): void {
+    if (!request.owing.delete(node)) return;
+    const sent = (request.failover as Failover).sentAt(node);
+    this.#credits.acknowledged(node, now - sent);
+    this.#evidence.heard(node, sent, now);
+  }
+
+  #failed(request: Outgoing, node: number, retryAfter: number, now: number): void {
+    request.failover?.failed(node, retryAfter, now);
+    if (!request.owing.delete(node)) this.#credits.take(node);
+    this.#credits.refused(node, now);
+  }
+
+  #answered(request: Outgoing, node: number, now: number): void {
+    const failover = request.failover as Failover;
+    failover.answered(node, now);
+    this.#heardFrom(request, node, now);
+    this.#lastAnswerer = node;
+    this.#evidence.answered(node, request.begun, failover.sentAt(node), now);
+    if (this.kind === "action" && failover.sentAt(node) === request.begun) {
+      this.#credits.receiptTook(node, now - request.begun);
+      this.#bulkLimit.receiptTook(now - request.begun, now);
+    }
+    this.#end(request, now);
+  }
+
+  #end(request: Outgoing, now: number): void {
+    if (request.state === "over") return;
+    if (request.state !== "new" && this.kind === "action") this.#countOpen(request.account, -1);
+    request.state = "over";
+    if (!request.failover) return;
+    this.#countUnderWay(request, -1);
+    for (const node of request.owing) this.#credits.giveBack(node);
+    request.owing.clear();
+    this.#admit(now);
+  }
+
+  #countOpen(account: bigint, change: number): number {
+    const open = (this.#openByAccount.get(account) ?? 0) + change;
+    if (open === 0) this.#openByAccount.delete(account);
+    else this.#openByAccount.set(account, open);
+    return open;
+  }
+
+  #countUnderWay({ isBulk }: Outgoing, change: number): void {
+    if (isBulk) this.#bulkUnderWay += change;
+    else this.#othersUnderWay += change;
+  }
+
+  #setAlarm(now: number): void {
+    if (!this.#isAlarmSet) this.alarm(this, now + TICK_MILLIS);
+    this.#isAlarmSet = true;
+  }
+}
+
+const isOverdue = ({ state, failover }: Outgoing, now: number) =>
+  state !== "over" && failover !== undefined && now >= failover.dueAt();
