@@ -69,3 +69,8 @@ The crash needs a manifest that names a closed log, so a first test with a few s
 blst-java and jblst gave the same keys, signatures and verdicts for 40 keys and 4,800 sound and malformed encodings. A check took 1.05
 and 1.34 ms before, and 1.14 and 1.23 ms after. The new library has both code paths and asks the processor, so the check for ADX is gone.
 Two nodes of each release gave receipts together, which both commands verified. No processor without ADX was at hand.
+
+## A false progress line
+
+It said `about 1 MB to go in 1 s` for 45 s, with up to 28 MB left: it averaged answers, but counted pages of posts, which take several
+answers each. Dividing by the finished pages would err the other way, since 256 pages are under way at once. For posts it now forecasts nothing.

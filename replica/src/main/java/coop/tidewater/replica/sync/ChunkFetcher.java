@@ -44,6 +44,7 @@ public final class ChunkFetcher {
     private long keptChunks;
     private long keptBytes;
     private long beganMillis;
+    private boolean isFetchingPosts;
 
     public ChunkFetcher(Downloader downloader, Effects effects, Clock clock, Counters counters) {
         this.downloader = downloader;
@@ -61,6 +62,7 @@ public final class ChunkFetcher {
             downloader.cancelIf(Message.AskPiece.class::isInstance);
             keptChunks = 0;
             keptBytes = 0;
+            isFetchingPosts = false;
             beganMillis = clock.nowMillis();
         }
         chunksLeft = shortfall.piecesLeft();
@@ -100,6 +102,7 @@ public final class ChunkFetcher {
             unasked.remove(id);
             keptBytes += bytes;
             keptChunks++;
+            isFetchingPosts = id.kind() == PieceId.Kind.POSTS;
             chunksLeft--;
         }
     }
@@ -137,6 +140,10 @@ public final class ChunkFetcher {
     public Optional<String> progress() {
         if (chunksLeft <= 0) {
             return Optional.empty();
+        }
+        if (isFetchingPosts) {
+            // A page takes any number of answers, and its size is not known until the last. So nothing can be forecast.
+            return Optional.of("%d MB fetched, %d pages to go".formatted(keptBytes / 1_000_000, chunksLeft));
         }
         double timesMore = (double) chunksLeft / Math.max(1, keptChunks);
         return Optional.of(
