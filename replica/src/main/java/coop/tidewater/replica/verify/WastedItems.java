@@ -4,11 +4,13 @@ import static coop.tidewater.replica.Tuning.WASTED_ITEMS;
 
 import coop.tidewater.protocol.roster.Roster;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * Each creator's items that lately took no position. They may be well signed, and so convict nobody, and no quota counts them. A
- * creator is <em>wasteful</em> while they are over a third of its items, beyond what an honest one has. So clients that send their actions
- * to every node make nobody wasteful, and never more are than can be lying.
+ * creator is <em>wasteful</em> while they are over a third of its items, beyond what an honest one has. The measure is the
+ * most wasteful of the best supermajority that is taking part. So clients that send their actions to every node make nobody wasteful, and
+ * rounds can always do without those that are.
  */
 final class WastedItems {
     private final int tolerated;
@@ -41,7 +43,7 @@ final class WastedItems {
         placed[creator] += placedItems;
     }
 
-    void review(long nowMillis) {
+    void review(long nowMillis, IntPredicate isTakingPart) {
         double kept = Math.exp((double) (reviewedMillis - nowMillis) / memoryMillis);
         reviewedMillis = nowMillis;
         var sorted = new double[placed.length];
@@ -49,7 +51,7 @@ final class WastedItems {
             placed[creator] *= kept;
             unplaced[creator] *= kept;
             repeated[creator] *= kept;
-            sorted[creator] = wastedBy(creator);
+            sorted[creator] = isTakingPart.test(creator) ? wastedBy(creator) : Double.POSITIVE_INFINITY;
         }
         Arrays.sort(sorted);
         usual = sorted[sorted.length - 1 - tolerated];

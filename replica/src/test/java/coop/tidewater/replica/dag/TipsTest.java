@@ -1,5 +1,6 @@
 package coop.tidewater.replica.dag;
 
+import static coop.tidewater.replica.Tuning.OVERDUE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.hashgraph.Rules;
@@ -49,6 +50,32 @@ class TipsTest {
         assertThat(choice.forRound(1, null).orElseThrow())
                 .map(EventRef::creator)
                 .containsExactly(1, 2, 4, 5, 6);
+    }
+
+    /** Two of seven die after round 0, and one of the rest is in debt. */
+    @Test
+    void anOverdueRoundCountsOnTheDeadNoLonger() {
+        var larger = new TestGraph(7);
+        IntStream.range(0, 7).forEach(creator -> larger.add(larger.make(creator, 0)));
+        larger.growTo(1);
+        larger.host.reputation.report(4, Offence.SKIPPED_PUSH);
+        assertThat(larger.tips.mayChoose(4)).isFalse();
+
+        larger.host.pass(OVERDUE_MILLIS + 1);
+
+        assertThat(larger.tips.mayChoose(4)).isTrue();
+    }
+
+    @Test
+    void butStillDoesWithoutASuspectIfItCan() {
+        var larger = new TestGraph(7);
+        larger.growTo(1);
+        larger.add(larger.make(5, 1));
+        larger.host.reputation.report(4, Offence.SKIPPED_PUSH);
+
+        larger.host.pass(OVERDUE_MILLIS + 1);
+
+        assertThat(larger.tips.mayChoose(4)).isFalse();
     }
 
     private void othersReachRoundNineInDebt() {

@@ -60,12 +60,23 @@ class VouchingTest {
 
     @Test
     void fewerMayWaitOnceItsItemsHaveTakenNoPositions() {
+        takePart(0, 1, 2, CREATOR);
         admit(UNCHECKED_ITEMS);
         assertThat(tips.mayChoose(CREATOR)).isTrue();
 
         vouching.applied(List.of(eventOf(2 * UNCHECKED_ITEMS)), List.of(0));
         vouching.sweep();
         assertThat(tips.mayChoose(CREATOR)).isFalse();
+    }
+
+    @Test
+    void butNotIfRoundsNeedIt() {
+        takePart(0, 1, CREATOR);
+        admit(UNCHECKED_ITEMS);
+
+        vouching.applied(List.of(eventOf(2 * UNCHECKED_ITEMS)), List.of(0));
+        vouching.sweep();
+        assertThat(tips.mayChoose(CREATOR)).isTrue();
     }
 
     /** Vouchers spare nobody their checks, so thousands in each event held up every ledger. */
@@ -94,6 +105,10 @@ class VouchingTest {
         assertThat(vouching.takeVouch(eventOf(0), _ -> true)).isNull();
     }
 
+    private void takePart(int... creators) {
+        IntStream.of(creators).forEach(creator -> tips.admitted(eventOf(creator, List.of())));
+    }
+
     private Event admit(int items) {
         return admit(eventOf(items));
     }
@@ -110,9 +125,13 @@ class VouchingTest {
     }
 
     private static Event eventOf(List<Item> items) {
+        return eventOf(CREATOR, items);
+    }
+
+    private static Event eventOf(int creator, List<Item> items) {
         var blank = new byte[Signature.BYTES];
         Payload payload = Payload.of(items);
         return Event.create(
-                NONE, EpochId.first(NONE), new Slot(CREATOR, 0, 0), List.of(), 0, payload, _ -> Signature.of(blank));
+                NONE, EpochId.first(NONE), new Slot(creator, 0, 0), List.of(), 0, payload, _ -> Signature.of(blank));
     }
 }

@@ -39,8 +39,27 @@ class WastedItemsTest {
         assertThat(wastefulAt(0)).containsExactly(3);
     }
 
+    @Test
+    void norOneThatRoundsNeed() {
+        items.applied(3, 50_000, 10_000);
+
+        items.review(0, creator -> creator != 1);
+
+        assertThat(items.isWasteful(3)).isFalse();
+    }
+
+    @Test
+    void aLiarGainsNothingIfAnotherFallsSilent() {
+        var ofSeven = new WastedItems(new TestNode(7).roster, 1_000);
+        ofSeven.applied(6, 50_000, 10_000);
+
+        ofSeven.review(0, creator -> creator != 5);
+
+        assertThat(ofSeven.isWasteful(6)).isTrue();
+    }
+
     private IntStream wastefulAt(long millis) {
-        items.review(millis);
+        items.review(millis, _ -> true);
         return IntStream.range(0, 4).filter(items::isWasteful);
     }
 }

@@ -1,0 +1,115 @@
+package coop.tidewater.replica.create;
+
+import static coop.tidewater.replica.Tuning.LOOK_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.roster.EpochId;
+import coop.tidewater.replica.TestNode;
+import coop.tidewater.replica.dag.DrawTickets;
+import coop.tidewater.replica.dag.Slowdown;
+import coop.tidewater.replica.dag.Tips;
+import coop.tidewater.replica.host.Pace;
+import coop.tidewater.replica.host.Tempo;
+import coop.tidewater.replica.wire.CompactEvent;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A node wakes from a stall of five rounds, and has read the first of them. */
+class PacerTest {
+    private static final int SEATS = 7;
+
+    private final TestNode node = new TestNode(SEATS);
+    private final Pace pace = Pace.standard(SEATS);
+    private final Hashgraph graph = new Hashgraph(SEATS, Rules.standard(SEATS));
+    private final Tempo tempo = new Tempo();
+    private final Pacer pacer = new Pacer(
+            node.roster,
+            pace,
+            graph,
+            new Tips(node.roster, pace, 0, graph, node.reputation, node),
+            new DoubleSignGuard(node.roster.supermajority(), true, null, 0),
+            new Slowdown(pace.eventMillis(), graph::decidedRound),
+            tempo,
+            new DrawTickets(
+                    Committee.first(Hash.ZERO, node.roster),
+                    TestNode.ALL_SIGNATURES_HOLD.signer(),
+                    node.effects,
+                    node.counters),
+            node.link,
+            node,
+            node.counters.spans());
+
+    @BeforeEach
+    void keepThePace() {
+        tempo.keep(pace, SEATS);
+    }
+
+    @Test
+    void itReadsOnUntilItsInputsPause() {
+        wakeAmong(SEATS);
+        assertThat(isDue()).isFalse();
+
+        node.pass(LOOK_MILLIS);
+        assertThat(isDue()).isTrue();
+    }
+
+    @Test
+    void butNotIfNoSeatIsSpare() {
+        wakeAmong(node.roster.supermajority());
+
+        assertThat(isDue()).isTrue();
+    }
+
+    @Test
+    void aTrickleOfEventsHoldsItUpForOneBeatAtMost() {
+        wakeAmong(SEATS);
+        assertThat(isDue()).isFalse();
+
+        node.pass(pace.eventMillis());
+        pacer.admitted(0);
+
+        assertThat(isDue()).isTrue();
+    }
+
+    private boolean isDue() {
+        return pacer.nextLookMillis(true, 0) <= node.nowMillis();
+    }
+
+    private void wakeAmong(int creators) {
+        for (int round = 0; round < 3; round++) {
+            read(round, creators, node.nowMillis());
+            node.pass(pace.eventMillis());
+        }
+        long stalledMillis = node.nowMillis();
+        node.pass(5L * pace.eventMillis());
+        read(3, creators, stalledMillis);
+    }
+
+    private void read(long round, int creators, long madeMillis) {
+        List<EventRef> parents =
+                graph.eventsOf(round - 1).stream().map(Event::ref).toList();
+        for (int creator = 0; creator < creators; creator++) {
+            Event event = Event.create(
+                    Hash.ZERO,
+                    EpochId.first(Hash.ZERO),
+                    new Slot(creator, round, 0),
+                    parents,
+                    madeMillis,
+                    Payload.EMPTY,
+                    _ -> Signature.of(new byte[Signature.BYTES]));
+            pacer.arrived(CompactEvent.bare(event), 0);
+            graph.add(event);
+            pacer.admitted(round);
+        }
+    }
+}
