@@ -40,7 +40,7 @@ const NEWS = {
 
 addEventListener("push", (event) => {
   const { topic, account } = event.data.json();
-  if (!Object.hasOwn(NEWS, topic) || !/^\d{1,10}-\d\d$/.test(account)) return;
+  if (!Object.hasOwn(NEWS, topic) || !/^\d{1,18}-\d\d$/.test(account)) return;
   const [title, advice] = NEWS[topic];
   const isWarning = topic === "access";
   event.waitUntil(
