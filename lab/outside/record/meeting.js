@@ -37,7 +37,7 @@ export class Meeting {
 
     await race([treasury, operations.vote(treasury.account, motions.appoint([chair, clerk], 2, 0))], drawing(null, [chair, clerk], false));
     await race(drawing(ROLL, [treasury, ...voters], true));
-    await race(drawing(ROLL, [stranger], true), opening(5), opening(QUORUM), calling(chair), ...byOfficers(operations.vote(treasury.account, motions.grantAllowance(treasury.keys.key, 'Bonus', chair.account, 9))));
+    await race(drawing(ROLL, [stranger], true), opening(5), opening(QUORUM), ...(isOfVersion4 ? [opening(QUORUM)] : []), calling(chair), ...byOfficers(operations.vote(treasury.account, motions.grantAllowance(treasury.keys.key, 'Bonus', chair.account, 9))));
     const first = await this.#courier.perform(...voting(challengers[1], POLL, [0]));
     await race(
       ...[...voters, ...voters, stranger].map((voter) => voting(voter, POLL, this.#random.pick([[], [0], [1], [0, 2]]))), voting(chair, POLL, [3]), voting(chair, 9, []),
