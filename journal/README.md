@@ -387,6 +387,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [Trying votes, keys and sheets](v4-trying-votes-keys-and-sheets.md) What held across outages and the upgrade, and four ways in which a workbook was misread
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
 - [v4-keys-that-have-left](v4-keys-that-have-left.md) Closed posts were lost with a key that others removed: the new key takes over from it afterwards
+- [Trying the gate](v4-trying-the-gate.md) Leaving a space and a made-up grant lost closed posts, and long numbers got no pushes
 - [v4-one-poll-from-two-devices](v4-one-poll-from-two-devices.md) Two devices opened one poll twice: the ledger knows a convener's open questions
 - [One approval, and all invitations](v4-one-approval-and-all-invitations.md) Three things that the page could not say, because the ledger could not
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true

@@ -43,7 +43,7 @@ may not read the account, so the owner's claim was refused with "try again later
 
 Guardians hold none of the account's keys and may not read its statement, so their recovery checks nothing:
 [the new key takes over afterwards](v4-keys-that-have-left.md). The notes are
-believed about whom they address. A hostile member can forge a grant, but then there is another member, whom `tend` asks.
+believed about whom they address. A hostile member can forge a grant, but then there is another member, whom `tend` asks. That guess [was wrong](v4-trying-the-gate.md).
 
 ## Tests
 

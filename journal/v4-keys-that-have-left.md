@@ -43,4 +43,4 @@ An older test of a recovery kept its "lost" phone in the folder, where `key link
 
 ## Left
 
-Leaving a closed space is not checked for posts that only the leaver opens. One who is invited back still opens them.
+Leaving a closed space was not checked for posts that only the leaver opens. That [lost posts for good, and is mended](v4-trying-the-gate.md).

@@ -1,9 +1,11 @@
 /** Closed spaces, across the page, the library and the command. */
 import { expect } from "@playwright/test";
+import { KeyNote } from "../src/closed/key-note.ts";
 import {
   ClosedSpace,
   formatKeyFile,
   formatLink,
+  handOverForGood,
   Operation,
   provePossession,
   queries,
@@ -194,6 +196,31 @@ test("a device is not removed while it alone opens something, and it hands that 
   await expectAllToOpen(phone, space);
 });
 
+test("a grant that a member made up lets no device go with its posts", async ({ town }) => {
+  const [ann, ben] = [await town.enrol(), await town.enrol()];
+  const space = await ann.does({ kind: "createClosedSpace", name: "Diary", showsPast: false });
+  await posts(ann, space, "The old minutes");
+  const epoch = (await ann.client.read(queries.space(space))).value?.secrecy?.keyEpoch as bigint;
+  await admit(ann, space, ben);
+  const next = await ann.addsDevice();
+  const grant: KeyNote = { kind: "grant", device: next.key.publicKey, epochs: [epoch], secrets: new Uint8Array(80) };
+  const body = salted(KeyNote.encode(grant));
+  await ben.does({ kind: "post", space, body, seal: { purpose: "key exchange", turn: 0n } });
+
+  const phone = await next.phone();
+  await phone.open("Keys");
+  await phone.press("Remove");
+  await phone.confirm();
+  await expect(phone.dialog).toContainText(`opens some posts of space ${space}`);
+
+  await handOverForGood(ann, next.key.publicKey);
+  await town.network.settle();
+  await phone.confirm();
+  await phone.counted();
+  await phone.visitSpace(Number(space));
+  await expect(phone.posts).toContainText("The old minutes");
+});
+
 async function successorOf(old: Resident, town: Town) {
   const next = new Resident(town, old.account, SigningKey.generate());
   const newKey = await provePossession(next.key, old.account);
@@ -271,6 +298,21 @@ test("a treasury's device hands over to the one that its officers then put in it
   for (const officer of officers) await officer.does({ kind: "recover", account: ann.account, newKey });
   await town.network.settle();
   await expectAllToOpen(await next.phone(), space);
+});
+
+test("a founder who leaves gives the past to those who have not asked for it yet", async ({ town }) => {
+  const [ann, ben, cy] = [await town.enrol(), await town.enrol(), await town.enrol()];
+  const space = await ann.does({ kind: "createClosedSpace", name: "Annals", showsPast: true });
+  await posts(ann, space, "Founded");
+  await admit(ann, space, ben);
+  await admit(ann, space, cy);
+  const anns = await visit(ann, space);
+  await anns.press("Leave");
+  await anns.confirm();
+  await anns.saved();
+  await town.network.settle();
+
+  await expect((await visit(cy, space)).posts).toContainText("Founded");
 });
 
 test("an erased post leaves another member's open page within seconds", async ({ town }) => {

@@ -1,8 +1,10 @@
 /** What a change of the member's own keys means for all their closed spaces and sealed references. */
 import {
+  ClosedSpace,
   empowers,
   equal,
   handOver,
+  handOverForGood,
   hasKey,
   type KeyChange,
   keeps,
@@ -20,8 +22,14 @@ let retryMillis = 2_000;
 export const canOpenSpaces = async ({ key }: Session) => isSecureContext && (await key.openingSecret()) !== undefined;
 
 /** It hands over all that it can, and throws if that is not all. */
-export async function handOverTo(session: Session, key: Uint8Array): Promise<void> {
-  if (await canOpenSpaces(session)) await handOver(session.member, key, session.connection.once);
+export async function handOverTo(session: Session, key: Uint8Array, give = handOver): Promise<void> {
+  if (await canOpenSpaces(session)) await give(session.member, key, session.connection.once);
+}
+
+/** For before the member leaves that closed space. It throws unless it has handed over all that it can open. */
+export async function handOverToMembers(session: Session, space: bigint): Promise<void> {
+  if (await canOpenSpaces(session))
+    await new ClosedSpace(session.member, space, session.connection.once).handOverToMembers();
 }
 
 /**
@@ -34,7 +42,10 @@ export async function prepareFor(
   present: readonly Uint8Array[],
 ): Promise<Stranded | undefined> {
   const isOwn = (key: Uint8Array) => equal(key, session.key.publicKey);
-  for (const key of staying) if (leaving.some(isOwn) || !hasKey({ keys: present }, key)) await handOverTo(session, key);
+  for (const key of staying) {
+    if (leaving.some(isOwn)) await handOverTo(session, key, handOverForGood);
+    else if (!hasKey({ keys: present }, key)) await handOverTo(session, key);
+  }
   const others = leaving.filter((key) => !isOwn(key));
   if (others.length === 0) return undefined;
   const readers = (await canOpenSpaces(session)) ? staying : staying.filter((key) => !isOwn(key));

@@ -20,6 +20,11 @@ export async function handOver(member: Member, key: Uint8Array, trying: Trying =
   await passOn(member, key, (space) => space.handOver(key), trying);
 }
 
+/** The same for before the member's key leaves. It believes no note about what the other has, so a repeat sends a space's secrets again. */
+export async function handOverForGood(member: Member, key: Uint8Array, trying: Trying = {}): Promise<void> {
+  await passOn(member, key, (space) => space.handOverForGood(key), trying);
+}
+
 /**
  * The same the other way, from a key that may have left the account, as after a recovery. Says whether it opened anything that the
  * member's key lacked.

@@ -28,7 +28,7 @@ import {
 } from "../words.ts";
 
 /** Whether the member is asked to accept a loss, and whether they have. */
-type Loss = "unasked" | "refused" | "accepted";
+export type Loss = "unasked" | "refused" | "accepted";
 
 const ALL_THE_SAME = {
   addKey: "Add the key all the same",
@@ -37,7 +37,7 @@ const ALL_THE_SAME = {
 };
 
 /** A key that may be stolen cannot wait for the nodes. */
-function AcceptLoss({ loss, words }: { loss: Signal<Loss>; words: string }) {
+export function AcceptLoss({ loss, words }: { loss: Signal<Loss>; words: string }) {
   return loss.value === "unasked" ? null : (
     <label class="tick">
       <input

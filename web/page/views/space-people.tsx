@@ -1,10 +1,13 @@
 /** Who is in a space: the member's own standing, and what moderators can do about others. */
+import { signal } from "@preact/signals";
 import { accountName, parseAccountName, queries, type Range, type Role, type Space, sorts } from "../../src/index.ts";
+import { handOverToMembers } from "../closed-spaces.ts";
 import { ConfirmedForm, type Question } from "../confirmation.tsx";
 import { Card, Choice, Field, type Fields, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { counted } from "../words.ts";
+import { complaint, counted } from "../words.ts";
 import { AccountRoll, OpenRoll, partOf } from "./account-roll.tsx";
+import { AcceptLoss, type Loss } from "./change.tsx";
 
 interface Props {
   readonly session: Session;
@@ -52,6 +55,32 @@ async function bansAndInvitations(
 }
 
 /** `isBanned` is undefined if no node shows this member the space's list, which may then hold an invitation too. */
+function reviewLeaving({ session, number, space }: Props, role: Role | undefined): Question {
+  const loss = signal<Loss>("unasked");
+  return {
+    title: role === "invited" ? "Decline the invitation?" : "Leave this space?",
+    says: [
+      `It takes effect at once. ${space.open ? "You can join again, as a member." : "To come back you need a new invitation."}`,
+      role === "admin" && space.admins === 1n && "You are its last admin. Only a moderator could take over after you.",
+      <AcceptLoss key="loss" loss={loss} words="Leave even if the others then cannot open all posts" />,
+    ],
+    button: role === "invited" ? "Yes, decline" : "Yes, leave",
+    async act() {
+      try {
+        if (space.secrecy) await handOverToMembers(session, number);
+      } catch (error) {
+        if (loss.value !== "accepted") {
+          loss.value = "refused";
+          throw new Error(
+            `You have not left, since posts that only you open might be lost to the others. ${complaint(error)} Try again later.`,
+          );
+        }
+      }
+      await session.outbox.send({ kind: "leave", space: number });
+    },
+  };
+}
+
 export function Standing({
   session,
   number,
@@ -62,15 +91,7 @@ export function Standing({
   const { outbox } = session;
   const tag = (_: bigint, held: Role) => <span class="tag">{held}</span>;
   const mayJoin = role === "invited" || (!role && (space.open ? !isBanned : isBanned === undefined));
-  const leave = () => ({
-    title: role === "invited" ? "Decline the invitation?" : "Leave this space?",
-    says: [
-      `It takes effect at once. ${space.open ? "You can join again, as a member." : "To come back you need a new invitation."}`,
-      role === "admin" && space.admins === 1n && "You are its last admin. Only a moderator could take over after you.",
-    ],
-    button: role === "invited" ? "Yes, decline" : "Yes, leave",
-    act: () => outbox.send({ kind: "leave", space: number }),
-  });
+  const leave = () => reviewLeaving({ session, number, space }, role);
   return (
     <Card title={`Space ${number}`}>
       <p>

@@ -19,6 +19,8 @@ import { inParts, SpaceView } from "./space-view.ts";
 export const MAX_SEALED_BYTES = MAX_POST_BYTES - 64;
 /** Each is lost only to a change of members, or to another member's key epoch. */
 export const MAX_SEALINGS = 8;
+/** So many other members have each secret when one leaves. Any further ones ask those. */
+const KEEPERS = 8;
 
 /**
  * `awaiting key`: this device may read it once another has answered what `tend` asks. `withheld`: the account was not in the space then.
@@ -170,6 +172,12 @@ export class ClosedSpace {
     await this.#passOn(given, secrecy, heir, held);
   }
 
+  /** The same for before this key leaves. Any member can write that the other has a secret, so it gives them all, at each call. */
+  async handOverForGood(key: Uint8Array): Promise<void> {
+    const { secrecy } = await this.#view.space();
+    await this.#passOn(this.#log.withoutTheUnavailable(), secrecy, { account: this.member.account, key }, new Set());
+  }
+
   /**
    * The same the other way, from a key that need not be the account's any more: it only opens, and this one reads and signs. Says whether it
    * opened anything that this one lacked.
@@ -180,6 +188,32 @@ export class ClosedSpace {
     const held = await own.secretsOf(secrecy, epochsAmong(await own.back(secrecy, Infinity)));
     const given = new KeyLog(this.#view, this.#envelopes, { account: this.member.account, key: former });
     return this.#passOn(given.withoutTheUnavailable(), secrecy, this.#own, new Set(held.keys()));
+  }
+
+  /**
+   * For before the account leaves, since it answers no request afterwards. It gives other members the secrets that they may have and lack.
+   * If no node gives some note, it hands over the rest, and then throws.
+   */
+  async handOverToMembers(): Promise<void> {
+    if (!(await this.#view.hasOwn(this.#own))) return;
+    const { secrecy } = await this.#view.space();
+    const given = this.#log.withoutTheUnavailable();
+    const keepers = new Map(epochsAmong(await given.back(secrecy, Infinity)).map((epoch) => [epoch, 0]));
+    for (const member of await this.#view.members()) {
+      const owed = member === this.member.account ? [] : await given.owedTo(member, secrecy, [...keepers.keys()]);
+      if (owed.length === 0) continue;
+      for (const heir of await this.#view.holdersOf([member])) {
+        const held = await given.addressedTo(secrecy, heir);
+        const lacking = owed.filter((epoch) => !held.has(epoch));
+        await this.#grant(given, secrecy, heir, lacking, () => this.#isMember(heir));
+      }
+      for (const epoch of owed) {
+        const count = (keepers.get(epoch) ?? 0) + 1;
+        if (count === KEEPERS) keepers.delete(epoch);
+        else keepers.set(epoch, count);
+      }
+    }
+    given.requireAllGiven();
   }
 
   async #passOn(given: KeyLog, secrecy: Secrecy, heir: Holder, held: ReadonlySet<bigint>): Promise<boolean> {
@@ -198,7 +232,11 @@ export class ClosedSpace {
       for (const key of keys) epochs.push(...(await log.addressedTo(secrecy, { account: this.member.account, key })));
       return epochs;
     };
-    const [lost, kept] = [await openedBy(leaving), new Set(await openedBy(staying))];
+    const lost = await openedBy(leaving);
+    const others = staying.filter((key) => !equal(key, this.#own.key));
+    // A note may be made up, so the key that is at hand is tried.
+    const own = others.length < staying.length ? (await log.secretsOf(secrecy, lost)).keys() : [];
+    const kept = new Set([...own, ...(await openedBy(others))]);
     log.requireAllGiven();
     return lost.some((epoch) => !kept.has(epoch));
   }

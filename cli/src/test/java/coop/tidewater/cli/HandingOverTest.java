@@ -8,9 +8,12 @@ import coop.tidewater.client.Patience;
 import coop.tidewater.client.SharedLink;
 import coop.tidewater.client.outbox.Intention;
 import coop.tidewater.client.outbox.Outbox;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Seal;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +96,38 @@ class HandingOverTest {
 
             network.succeeds(
                     "access revoke " + network.wallet().key("alice").secret().publicKey() + " --as alice");
+
+            keepOnly("phone", network);
+            assertThat(network.succeeds("space read 1 --as phone")).contains("minutes");
+        }
+    }
+
+    @Test
+    void aGrantThatAMemberMadeUpLetsNoKeyGoWithItsPosts() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            Wallet wallet = network.wallet();
+            network.succeeds("space create Board --closed --as alice");
+            network.succeeds("space post 1 minutes --as alice");
+            network.succeeds("space invite 1 bob --as alice");
+            network.succeeds("space join 1 --as bob");
+            network.succeeds("key new phone");
+            // He was not in the space during its first key epoch, which is post 1. So nobody else has that secret.
+            var grant = new Encoder().octet(4);
+            wallet.key("phone").secret().publicKey().encode(grant);
+            grant.varint(1).varint(1).bytes(new byte[80]);
+            try (var client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {
+                Action forged = client.member(
+                                wallet.account("bob"), wallet.key("bob").secret())
+                        .join()
+                        .sign(Operation.Publish.of(1, grant.toBytes()).under(new Seal(Seal.Purpose.KEY_EXCHANGE, 0)));
+                assertThat(client.submit(forged).join().outcome().succeeded()).isTrue();
+            }
+            network.succeeds("key add phone --as alice");
+            assertThat(network.succeeds("space read 1 --as phone")).contains("locked");
+            String revoke = "access revoke " + wallet.key("alice").secret().publicKey();
+
+            assertThat(network.fails(revoke + " --as phone")).contains("no key that stays opens some posts of space 1");
+            network.succeeds(revoke + " --as alice");
 
             keepOnly("phone", network);
             assertThat(network.succeeds("space read 1 --as phone")).contains("minutes");

@@ -104,6 +104,43 @@ class KeysThatHaveLeftTest {
         assertThat(said).contains(ADVICE);
     }
 
+    @Test
+    void aFounderWhoLeavesGivesThePastToThoseWhoHaveNotAskedYet() throws IOException {
+        network.succeeds("space create Annals --closed --show-past --as alice");
+        network.succeeds("space post 2 founded --as alice");
+        admit("bob", "alice");
+        network.succeeds("space post 2 grown --as alice");
+        admit("carol", "alice");
+
+        network.succeeds("space leave 2 --as alice");
+
+        assertThat(network.succeeds("space read 2 --as carol")).contains("founded", "grown");
+        assertThat(network.succeeds("space read 2 --as bob")).contains("founded", "grown");
+    }
+
+    @Test
+    void whoLeavesGivesARecoveredMemberTheirOwnTimeAndNoMore() throws IOException {
+        network.succeeds("space create Yard --closed --as bob");
+        network.succeeds("space post 2 before --as bob");
+        admit("alice", "bob");
+        network.succeeds("space post 2 together --as bob");
+        network.succeeds("access officers bob carol --as alice");
+        putAway("alice");
+        recover();
+        network.succeeds("key link next " + alice);
+
+        network.succeeds("space leave 2 --as bob");
+
+        assertThat(network.succeeds("space read 2 --as next"))
+                .contains("together")
+                .doesNotContain("before");
+    }
+
+    private void admit(String guest, String admin) {
+        network.succeeds("space invite 2 " + guest + " --as " + admin);
+        network.succeeds("space join 2 --as " + guest);
+    }
+
     /** The limit in docs/GUARANTEES.md. */
     @Test
     void whatOnlyALostKeyOpenedStaysLockedAndTheSpaceGoesOn() throws IOException {

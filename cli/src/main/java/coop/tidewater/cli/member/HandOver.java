@@ -57,7 +57,7 @@ final class HandOver {
         boolean isHandedOver = true;
         for (PublicKey heir : staying) {
             if (!staying.contains(own) || !before.contains(heir)) {
-                isHandedOver &= session.handOver(key, heir);
+                isHandedOver &= session.handOver(key, heir, !staying.contains(own));
             }
         }
         if (leavesBehind) {

@@ -148,7 +148,7 @@ public final class KeyCommands {
             heirs.remove(key.secret().publicKey());
             boolean isDone = HandOver.takeOver(wallet, session, key, named);
             for (PublicKey heir : heirs) {
-                isDone &= session.handOver(key, heir);
+                isDone &= session.handOver(key, heir, false);
             }
             if (!isDone) {
                 throw new CommandException("not all was handed over. Repeat the command later or with another --node");

@@ -78,8 +78,22 @@ public final class SpaceCommands {
     }
 
     @Command(name = "leave", description = "Leave a space, or decline an invitation.")
-    void leave(@Mixin Acting acting, @Parameters(paramLabel = SPACE) long space) throws IOException {
-        acting.perform(new Operation.Leave(space));
+    void leave(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = SPACE) long space,
+            @Option(
+                            names = "--leave-behind",
+                            description = "Go on even if the others then cannot open all posts of a closed space.")
+                    boolean leavesBehind)
+            throws IOException {
+        acting.perform(session -> {
+            if (acting.sends() && !session.handOverToMembers(acting.key(), space) && !leavesBehind) {
+                throw new CommandException(
+                        "you have NOT left, since posts that only you open might be lost to the others."
+                                + " Repeat the command later or with another --node. If it cannot wait, add --leave-behind");
+            }
+            return new Operation.Leave(space);
+        });
     }
 
     @Command(name = "invite", description = "As an admin or a moderator, let someone join.")

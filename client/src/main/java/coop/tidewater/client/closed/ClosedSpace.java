@@ -54,6 +54,9 @@ public final class ClosedSpace {
     /** Each is lost only to a change of members, or to another member's key epoch. */
     public static final int MAX_TRIES = 8;
 
+    /** So many other members have each secret when one leaves. Any further ones ask those. */
+    private static final int KEEPERS = 8;
+
     private final LedgerClient client;
     private final SpaceView view;
     private final Envelopes envelopes;
@@ -207,6 +210,40 @@ public final class ClosedSpace {
         passOn(given, secrecy, heir, given.addressedTo(secrecy, heir)::contains);
     }
 
+    /** The same for before this key leaves. Any member can write that the other has a secret, so it gives them all, at each call. */
+    public void handOverForGood(PublicKey next) {
+        passOn(log.withoutTheUnavailable(), secrecy(), new Holder(own.account(), next), _ -> false);
+    }
+
+    /**
+     * For before the account leaves, since it answers no request afterwards. It gives other members the secrets that they may have and lack.
+     * If no node gives some note, it hands over the rest, and then throws.
+     */
+    public void handOverToMembers() {
+        if (!isMember()) {
+            return;
+        }
+        Secrecy secrecy = secrecy();
+        KeyLog given = log.withoutTheUnavailable();
+        var keepers = new LinkedHashMap<Long, Integer>();
+        KeyLog.epochsAmong(given.back(secrecy)).forEach(epoch -> keepers.put(epoch, 0));
+        for (long member : view.members()) {
+            List<Long> owed = keepers.keySet().stream()
+                    .filter(epoch -> member != own.account() && given.entitles(secrecy, epoch, member))
+                    .toList();
+            if (owed.isEmpty()) {
+                continue;
+            }
+            for (Holder heir : view.holdersOf(List.of(member))) {
+                Set<Long> held = given.addressedTo(secrecy, heir);
+                grant(given, secrecy, heir, owed.stream().filter(epoch -> !held.contains(epoch)), this::isMember);
+            }
+            owed.forEach(epoch -> keepers.merge(epoch, 1, Integer::sum));
+            keepers.values().removeIf(count -> count == KEEPERS);
+        }
+        given.requireAllGiven();
+    }
+
     /**
      * The same the other way, from a key that need not be the account's any more: it only opens, and this one reads and signs. Says whether
      * it opened anything that this one lacked.
@@ -234,7 +271,13 @@ public final class ClosedSpace {
         KeyLog given = log.withoutTheUnavailable();
         var lost = new HashSet<Long>();
         change.leaving().forEach(key -> lost.addAll(given.addressedTo(secrecy, new Holder(own.account(), key))));
-        change.staying().forEach(key -> lost.removeAll(given.addressedTo(secrecy, new Holder(own.account(), key))));
+        for (PublicKey staying : change.staying()) {
+            // A note may be made up, so the key that is at hand is tried.
+            lost.removeAll(
+                    staying.equals(own.key())
+                            ? given.secretsOf(secrecy, List.copyOf(lost)).keySet()
+                            : given.addressedTo(secrecy, new Holder(own.account(), staying)));
+        }
         given.requireAllGiven();
         return !lost.isEmpty();
     }
