@@ -52,12 +52,12 @@ export const isAgreed = ({ collecting, firmMonths }: Rent, month: bigint) =>
 
 export const amountOn = ({ steps }: Rent, day: bigint) => steps.findLast((step) => step.day <= day)?.amount ?? 0n;
 
-/** Each day costs an equal share of its amount, and the sum is rounded down. */
+/** Each day costs an equal share of its amount, and the sum is rounded down, but not to nothing. */
 export function amountOfMonth({ steps }: Rent, month: bigint): bigint {
   const [first, end] = [firstDayOf(month), firstDayOf(month + 1n)];
   const within = (day = END_DAY) => (day < first ? first : day > end ? end : day);
   const sum = steps.reduce((all, { day, amount }, at) => all + amount * (within(steps[at + 1]?.day) - within(day)), 0n);
-  return end > first ? sum / (end - first) : 0n;
+  return sum > 0n ? sum / (end - first) || 1n : 0n;
 }
 
 /** The first month from that one on in which it runs. */

@@ -55,6 +55,28 @@ class MirrorTest {
     }
 
     @Test
+    void aDelayedMotionEndsATenantsOwnRentButNotOneThatTheyAccepted(@TempDir Path folder) throws Exception {
+        var tables = new MirroredTables(folder.resolve("books.db").toString());
+        String rents = "select name, amount, ceiling, is_stated, is_stopped from rents order by name";
+        try (var network = new SmallNetwork(folder, true);
+                var _ = RunningCommand.start(network, command(tables))) {
+            network.succeeds("rent offer alice 60 --from 2090-01-01 --as bob");
+            tables.await("select payer, amount, first_day from rent_offers", "0 60 2090-01-01");
+            network.succeeds("rent accept bob 60 --ceiling 70 --as alice");
+            network.succeeds("mandate monthly Shed bob 5 --as alice");
+            network.succeeds("access guardians carol steward --quorum 2 --delay 15 --as alice");
+            tables.await(rents, "Rent 60 70 1 0", "Shed 5 5 0 0");
+            tables.await("select count(*) from rent_offers", "0");
+            assertThat(network.succeeds("list tenants bob")).contains("up to 70 credits", "\"Shed\", 5 credits");
+
+            network.succeeds("access officers carol steward --as alice");
+
+            tables.await(rents, "Rent 60 70 1 1");
+            assertThat(network.succeeds("list tenants bob")).contains("all 0 of");
+        }
+    }
+
+    @Test
     void aFreezeByTheOperatorsAsksForARead(@TempDir Path folder) throws Exception {
         var tables = new MirroredTables(folder.resolve("books.db").toString());
         try (var network = new SmallNetwork(folder, true)) {

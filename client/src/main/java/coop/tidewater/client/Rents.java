@@ -96,8 +96,10 @@ public final class Rents {
     }
 
     private List<Offered> offers(Sort<ClaimKey, RentOffer> sort) {
-        // An answer tells which version the network runs.
-        lists.own();
+        if (lists.verifier().lineage().isEmpty() || lists.version() < Version.FOURTH) {
+            // Any answer tells which version the network runs.
+            lists.own();
+        }
         return lists.sinceVersion4(sort).entrySet().stream()
                 .map(offer -> new Offered(offer.getKey().party(), offer.getValue()))
                 .toList();

@@ -134,6 +134,15 @@ class StatedRentsTest extends TenantAndLandlord {
     }
 
     @Test
+    void aLastDayThatIsWorthLessThanACreditStillEndsIt() {
+        agree(new RentOffer("Rent", 20, 0, day("02-01")), 20);
+        passUntil(FEBRUARY);
+
+        assertThat(List.of(collect(20, JANUARY), collect(1, FEBRUARY))).containsOnly(DONE);
+        assertThat(ledger.account(TENANT).orElseThrow().extended()).isEmpty();
+    }
+
+    @Test
     void aTenantLeavesWithNoticeAndTheLandlordCannotExtendIt() {
         agree(TERMS, 30);
 

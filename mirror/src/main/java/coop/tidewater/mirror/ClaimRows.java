@@ -167,6 +167,7 @@ final class ClaimRows {
         return () -> {
             Dues all = Dues.ofAnyAge(client, creditor);
             Dues dues = debtor.isEmpty() ? all : all.with(Long.parseLong(debtor));
+            // This comes first, so that a motion which falls due between the reads is not missed.
             OptionalLong changeMillis = all.rents().nextChangeMillis();
             Collection<Due> claims = merged(dues.receivables().owed(), dues.settled());
             List<Rents.Running> rents = dues.rents().toIt();
@@ -242,7 +243,7 @@ final class ClaimRows {
     private void insert(long recipient, Rents.Running running) {
         Rent rent = running.rent();
         owing.add(new Parties(recipient, running.party()));
-        if (!rent.isOver()) {
+        if (!rent.isOver() && (rent.isStated() || running.mandate().isPresent())) {
             database.queue(
                     "insert into rents values (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
                     recipient,

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
@@ -19,6 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The refreshes that are wanted. Each is stored with the entry that called for it, and deleted with its result, so a kill loses none. They
@@ -32,6 +34,9 @@ final class RefreshQueue implements AutoCloseable {
 
     /** A node serves a client's lines, lists and blocks one at a time, so the feed waits for all of these that are ahead. Journal 860. */
     private static final int MAX_DOWNLOADING = 2;
+
+    /** Of one creditor's claims. If more wait, all are read at once. */
+    private static final int MAX_PARTS = 16;
 
     private static final Duration MAX_WRITING = Duration.ofMillis(250);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(10);
@@ -123,6 +128,7 @@ final class RefreshQueue implements AutoCloseable {
             failed.forEach(this::ask);
             failed.clear();
         }
+        mergeClaims();
         for (OfKind kind : kinds.values()) {
             for (Iterator<Refresh> next = kind.waiting.iterator(); next.hasNext() && kind.begun.size() < MAX_BEGUN; ) {
                 Refresh refresh = next.next();
@@ -134,6 +140,24 @@ final class RefreshQueue implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** A landlord's collection touches each tenant's claims, and a whole list takes no more reads than one tenant's part. */
+    private void mergeClaims() {
+        OfKind claims = of(Refresh.Of.CLAIMS);
+        if (claims.waiting.size() <= MAX_PARTS) {
+            return;
+        }
+        Map<Refresh, List<Refresh>> byCreditor = claims.waiting.stream().collect(Collectors.groupingBy(Refresh::whole));
+        byCreditor.forEach((whole, parts) -> {
+            if (parts.size() > MAX_PARTS) {
+                for (Refresh part : parts) {
+                    claims.waiting.remove(part);
+                    unsaved.put(part, claims.begun.contains(part));
+                }
+                ask(whole);
+            }
+        });
     }
 
     /** Of two that write the same rows, the older read could be written last. */

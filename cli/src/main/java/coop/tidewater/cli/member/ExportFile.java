@@ -96,8 +96,8 @@ record ExportFile(LedgerClient client, AccountExport export, Unit unit) {
                 .forEach((reader, key) ->
                         lines.add("has the reader " + AccountName.of(reader) + ", named by the key " + key));
         export.tenants()
-                .forEach((tenant, rents) -> rents.forEach(
-                        rent -> lines.add("is paid by " + AccountName.of(tenant) + ListCommands.describe(rent, unit))));
+                .forEach((tenant, rents) -> rents.forEach(rent -> lines.add(
+                        "is paid by " + AccountName.of(tenant) + ListCommands.describe(rent, "up to ", unit))));
         export.creditLines()
                 .forEach((member, line) -> lines.add(
                         "has given " + AccountName.of(member) + " a credit limit of " + unit.format(line.limit())));

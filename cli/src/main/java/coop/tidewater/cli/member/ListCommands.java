@@ -5,6 +5,7 @@ import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Rents;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Months;
@@ -16,7 +17,6 @@ import java.io.IOException;
 import java.util.Locale;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -72,10 +72,17 @@ public final class ListCommands {
         String name = "account " + AccountName.of(landlord);
         try (Session session = online.open()) {
             session.find(new Query.OfAccount(landlord), name);
-            var all = new TreeMap<>(session.duesOf(landlord).tenants());
-            all.forEach((payer, rents) -> online.home()
-                    .say(AccountName.of(payer)
-                            + rents.stream().map(rent -> describe(rent, unit)).collect(Collectors.joining(";"))));
+            var all = new TreeMap<Long, String>();
+            for (Rents.Running each : session.duesOf(landlord).rents().toIt()) {
+                each.mandate().ifPresent(mandate -> {
+                    boolean isExact = each.rent().steps().stream().allMatch(step -> step.amount() == mandate.amount());
+                    all.merge(
+                            each.party(),
+                            describe(mandate, isExact ? "" : "up to ", unit),
+                            (some, next) -> some + ";" + next);
+                });
+            }
+            all.forEach((payer, words) -> online.home().say(AccountName.of(payer) + words));
             sayThatIsAll(all.size(), name, online.home(), session);
         }
     }
@@ -94,11 +101,11 @@ public final class ListCommands {
                 office -> " " + office.name().toLowerCase(Locale.ROOT));
     }
 
-    static String describe(Tenancy rent, Unit unit) {
+    static String describe(Tenancy rent, String beforeAmount, Unit unit) {
         return " \"%s\", %s a month, next for %s%s"
                 .formatted(
                         Words.harmless(rent.name()),
-                        unit.format(rent.amount()),
+                        beforeAmount + unit.format(rent.amount()),
                         Months.named(rent.nextMonth()),
                         rent.held() ? ", held" : "");
     }

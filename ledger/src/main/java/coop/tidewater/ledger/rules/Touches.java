@@ -338,6 +338,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                 Stream.concat(
                         Stream.of(
                                 at(Sorts.TENANTS, rent.recipient(), ward),
+                                from(Sorts.RENTS_OWED, ward, () -> ClaimKey.of(rent.recipient(), rent.name(), 0), 0),
                                 from(
                                         Sorts.PAID,
                                         ward,

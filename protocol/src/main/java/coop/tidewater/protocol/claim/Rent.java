@@ -101,7 +101,7 @@ public record Rent(String name, List<Step> steps, long ceiling, long firmMonths,
         return steps.stream().mapToLong(Step::amount).max().orElse(0);
     }
 
-    /** Each day costs an equal share of its amount, and the sum is rounded down. Empty if that is nothing. */
+    /** Each day costs an equal share of its amount, and the sum is rounded down, but not to nothing. Empty if it runs on none. */
     public Optional<Claim> month(long month) {
         long first = firstDayOf(month);
         long end = firstDayOf(month + 1);
@@ -111,8 +111,11 @@ public record Rent(String name, List<Step> steps, long ceiling, long firmMonths,
             long days = Math.max(0, until - Math.max(first, steps.get(place).day));
             sum = sum.add(BigInteger.valueOf(steps.get(place).amount).multiply(BigInteger.valueOf(days)));
         }
-        long amount = end > first ? sum.divide(BigInteger.valueOf(end - first)).longValueExact() : 0;
-        return amount > 0 ? Optional.of(Claim.ofRent(name, amount, month)) : Optional.empty();
+        if (sum.signum() == 0) {
+            return Optional.empty();
+        }
+        long amount = sum.divide(BigInteger.valueOf(end - first)).longValueExact();
+        return Optional.of(Claim.ofRent(name, Math.max(1, amount), month));
     }
 
     /** Those that it owes through that one. */
