@@ -42,7 +42,7 @@ is all of them. For a tenant's own rent it is the months that had begun when the
 - `EndedRents`, and three ways to cope without room: adding months up under the oldest, writing notes into sorts 36 and 37, and working out
   the least room for either. The record does all three, and each month keeps its identity.
 - In both libraries, a private kind of rent with `hasEnded` and `owedThrough`, and separate code for the tenant's and the landlord's months.
-- The quorum's logic in `ClaimRules`, which is now `Plan` and serves both.
+- The quorum's logic in `ClaimRules`, which is now `ChangePlan` and serves both.
 - A landlord who cannot dismiss a tenant (k-95).
 
 **The rules still grew,** from 2,355 to 2,720 lines in `rules/payments`, comments and imports included, and `protocol` has 385 more. The accepted tenants and
@@ -58,7 +58,21 @@ writes its months as claims where there is room, because version 3's programs li
 
 ## The trial
 
-TRIAL
+Four real nodes of `commons up --private --unit EUR --decimals 2`, on four cores of a shared machine, whose clocks then went 31 and 60 days ahead. The rules' author ran it.
+A register of 500 with a column of rents was imported, and `members-links.csv` went unchanged to `rent offer`. Three tenants accepted by the command,
+496 by the TypeScript library, and one never did. Ten had too little money. One cancelled and set up 6.00, two paid February ahead, and one of those left on
+14 February and got half of it back. A raise of 5% from February was refused for all, and held from March.
+
+| After | Months in arrears | EUR |
+|---|---|---|
+| the acceptances | 499 | 320,868.00 |
+| January's collection | 11 | 7,589.40 |
+| the refund, in February | 508 | 327,570.16 |
+| February's collection, in March | 520 | 351,601.79 |
+| March's collection | 33 | 23,147.61 |
+
+Each time four lists agreed row by row: `claim arrears`, the mirror's `arrears`, the tenants' `debts` in the mirror, and one worked out from the sheet alone. So did the
+499 balances. Offering, raising or collecting 500 took 4 to 5 s, the JVM's start included. The mirror's catching up took 19 to 58 s, before it merged its reads. A second run with 60 tenants, after that change, agreed too, and there 876a4b42's command still set up and collected a mandate.
 
 ## What is left
 

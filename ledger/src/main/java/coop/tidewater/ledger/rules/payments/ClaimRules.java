@@ -36,7 +36,7 @@ public final class ClaimRules {
     }
 
     public Verdict change(ActingAccount signer, long number, ClaimChange change) {
-        return Plan.carryOut(
+        return ChangePlan.carryOut(
                 debts,
                 signer,
                 number,
@@ -46,7 +46,7 @@ public final class ClaimRules {
                         .concedingIf(change.deed().concedes()));
     }
 
-    private Plan plan(long own, ClaimChange change, Hash actionId) {
+    private ChangePlan plan(long own, ClaimChange change, Hash actionId) {
         return switch (change.deed()) {
             case BILL -> bill(own, change, ClaimCode.secretOf(actionId));
             case ACCEPT -> answer(own, change, Claim.Consent.ACCEPTED);
@@ -56,24 +56,24 @@ public final class ClaimRules {
         };
     }
 
-    private Plan bill(long creditor, ClaimChange bill, int secret) {
+    private ChangePlan bill(long creditor, ClaimChange bill, int secret) {
         if (bill.party() == creditor) {
-            return Plan.refused(Verdict.UNFIT_CHANGE);
+            return ChangePlan.refused(Verdict.UNFIT_CHANGE);
         }
         if ((bill.party() != ClaimKey.ANYBODY && isClosed(bill.party())) || isClosed(creditor)) {
-            return Plan.refused(Verdict.ACCOUNT_CLOSED);
+            return ChangePlan.refused(Verdict.ACCOUNT_CLOSED);
         }
         if (isNameTaken(creditor, bill.key())) {
-            return Plan.refused(Verdict.CLAIM_EXISTS);
+            return ChangePlan.refused(Verdict.CLAIM_EXISTS);
         }
         if (bill.party() != ClaimKey.ANYBODY && claims.countOffers(creditor, bill.party(), MAX_OFFERS) == MAX_OFFERS) {
-            return Plan.refused(Verdict.TOO_MANY_CLAIMS);
+            return ChangePlan.refused(Verdict.TOO_MANY_CLAIMS);
         }
         long dueDay = bill.dueDay() > 0 ? bill.dueDay() : Claim.dayAt(timeMillis);
         var invoice = new Claim(bill.name(), bill.amount(), 0, 0, Claim.Consent.OFFERED, dueDay, secret);
         return claims.hasRoom(creditor, Prices.of(invoice))
-                ? Plan.to(() -> claims.put(creditor, bill.key(), invoice))
-                : Plan.refused(Verdict.OVER_BUDGET);
+                ? ChangePlan.to(() -> claims.put(creditor, bill.key(), invoice))
+                : ChangePlan.refused(Verdict.OVER_BUDGET);
     }
 
     /** An older version may have dropped an invoice and kept its refund. */
@@ -91,7 +91,7 @@ public final class ClaimRules {
     }
 
     /** What is accepted stays owed. */
-    private Plan answer(long debtor, ClaimChange answer, Claim.Consent consent) {
+    private ChangePlan answer(long debtor, ClaimChange answer, Claim.Consent consent) {
         ClaimKey key = answer.key().withParty(debtor);
         return claims.find(answer.party(), key)
                 .filter(invoice -> invoice.amount() == answer.amount())
@@ -99,30 +99,30 @@ public final class ClaimRules {
                         && (invoice.consent() == Claim.Consent.OFFERED || invoice.consent() == consent))
                 .map(invoice -> putting(answer.party(), key, invoice.withConsent(consent))
                         .madeIf(invoice.consent() == consent))
-                .orElseGet(() -> Plan.refused(Verdict.NO_SUCH_CLAIM));
+                .orElseGet(() -> ChangePlan.refused(Verdict.NO_SUCH_CLAIM));
     }
 
-    private Plan forgive(long creditor, ClaimChange change) {
+    private ChangePlan forgive(long creditor, ClaimChange change) {
         ClaimKey key = change.key();
         if (key.party() == creditor) {
-            return Plan.refused(Verdict.UNFIT_CHANGE);
+            return ChangePlan.refused(Verdict.UNFIT_CHANGE);
         }
         Claim claim = (key.isOfRent() ? monthOf(creditor, change) : claims.find(creditor, key))
                 .filter(Claim::isOpen)
                 .orElse(null);
         if (claim == null) {
-            return Plan.refused(Verdict.NO_SUCH_CLAIM);
+            return ChangePlan.refused(Verdict.NO_SUCH_CLAIM);
         }
         long inAll = change.amount();
         if (inAll > claim.amount() - claim.paid() || inAll < claim.forgiven()) {
-            return Plan.refused(inAll < claim.forgiven() ? Verdict.UNFIT_CHANGE : Verdict.BEYOND_CLAIM);
+            return ChangePlan.refused(inAll < claim.forgiven() ? Verdict.UNFIT_CHANGE : Verdict.BEYOND_CLAIM);
         }
         if (key.isOfRent() && isUnconfirmed(creditor, change)) {
-            return Plan.refused(Verdict.MANDATE_HELD);
+            return ChangePlan.refused(Verdict.MANDATE_HELD);
         }
         return debts.hasRoomFor(creditor, key, claim.withForgiven(inAll))
                 ? putting(creditor, key, claim.withForgiven(inAll)).madeIf(inAll == claim.forgiven())
-                : Plan.refused(Verdict.OVER_BUDGET);
+                : ChangePlan.refused(Verdict.OVER_BUDGET);
     }
 
     /** One that has not begun is a debt only once a part of it is paid. */
@@ -142,28 +142,28 @@ public final class ClaimRules {
     }
 
     /** An invoice or a month has one refund, which can be raised. */
-    private Plan refund(long seller, ClaimChange refund) {
+    private ChangePlan refund(long seller, ClaimChange refund) {
         boolean isOfRent = refund.key().isOfRent();
         Claim invoice = (isOfRent
                         ? monthToRefund(seller, refund)
                         : claims.find(seller, refund.key().withSlot(ClaimKey.INVOICE)))
                 .orElse(null);
         if (invoice == null || refund.amount() > invoice.paid()) {
-            return Plan.refused(invoice == null ? Verdict.NO_SUCH_CLAIM : Verdict.BEYOND_CLAIM);
+            return ChangePlan.refused(invoice == null ? Verdict.NO_SUCH_CLAIM : Verdict.BEYOND_CLAIM);
         }
         ClaimKey invoiceKey = ClaimKey.of(refund.party(), invoice.name(), ClaimKey.INVOICE);
         if (isOfRent && claims.find(seller, invoiceKey).isPresent()) {
-            return Plan.refused(Verdict.CLAIM_EXISTS);
+            return ChangePlan.refused(Verdict.CLAIM_EXISTS);
         }
         ClaimKey key = invoiceKey.withParty(seller).withSlot(ClaimKey.REFUND);
         Optional<Claim> recorded = claims.find(refund.party(), key);
         boolean isInDoubt = !isOfRent && lost.mayHaveRefunded(seller, invoiceKey, invoice, recorded);
         if (isInDoubt && refund.deed() != ClaimChange.Deed.REFUND_AS_SEARCHED) {
-            return Plan.refused(Verdict.CANNOT_TELL);
+            return ChangePlan.refused(Verdict.CANNOT_TELL);
         }
         Optional<Claim> before = recorded.filter(_ -> !isInDoubt);
         if (before.filter(earlier -> earlier.amount() >= refund.amount()).isPresent()) {
-            return Plan.refused(Verdict.CLAIM_EXISTS);
+            return ChangePlan.refused(Verdict.CLAIM_EXISTS);
         }
         var owed = new Claim(
                 invoice.name(),
@@ -174,9 +174,9 @@ public final class ClaimRules {
                 Claim.dayAt(timeMillis),
                 0);
         if (!claims.hasRoom(seller, Prices.of(owed))) {
-            return Plan.refused(Verdict.OVER_BUDGET);
+            return ChangePlan.refused(Verdict.OVER_BUDGET);
         }
-        return Plan.to(() -> {
+        return ChangePlan.to(() -> {
             lost.endDoubtAboutRefundOf(seller, invoiceKey);
             debts.put(refund.party(), key, owed);
         });
@@ -192,7 +192,7 @@ public final class ClaimRules {
                 .map(found -> found.withName(ClaimReference.ofRefund(found.name(), month)));
     }
 
-    private Plan putting(long creditor, ClaimKey key, Claim claim) {
-        return Plan.to(() -> debts.put(creditor, key, claim));
+    private ChangePlan putting(long creditor, ClaimKey key, Claim claim) {
+        return ChangePlan.to(() -> debts.put(creditor, key, claim));
     }
 }

@@ -22,28 +22,28 @@ public record RentRules(DebtBook debts) {
     public Verdict change(ActingAccount signer, long own, RentChange change) {
         boolean isLandlord = change.deed().isLandlords();
         long other = change.party();
-        return Plan.carryOut(
+        return ChangePlan.carryOut(
                 debts,
                 signer,
                 own,
                 other,
                 new Motion.OfRent(change),
                 () -> own == other
-                        ? Plan.refused(Verdict.UNFIT_CHANGE)
+                        ? ChangePlan.refused(Verdict.UNFIT_CHANGE)
                         : new Planner(debts, signer, isLandlord ? own : other, isLandlord ? other : own, change)
                                 .plan());
     }
 
     private record Planner(DebtBook debts, ActingAccount signer, long landlord, long tenant, RentChange change) {
-        Plan plan() {
+        ChangePlan plan() {
             debts.accessRules().settleRents(tenant, landlord);
             Optional<Rent> found = debts.rent(tenant, landlord, change.name());
             Rent rent = found.orElseGet(() -> Rent.none(change.name()));
             Optional<RentOffer> offer = debts.rents().offer(landlord, tenant, change.name());
-            Plan none = Plan.refused(Verdict.NO_SUCH_CLAIM);
+            ChangePlan none = ChangePlan.refused(Verdict.NO_SUCH_CLAIM);
             return switch (change.deed()) {
                 case OFFER -> offer(rent, offer);
-                case WITHDRAW, DECLINE -> offer.isEmpty() ? none : Plan.to(this::dropOffer);
+                case WITHDRAW, DECLINE -> offer.isEmpty() ? none : ChangePlan.to(this::dropOffer);
                 case ACCEPT ->
                     offer.filter(terms -> RentChange.accept(landlord, terms, Long.MAX_VALUE)
                                     .hasTermsOf(RentChange.accept(landlord, change.terms(), Long.MAX_VALUE)))
@@ -55,23 +55,23 @@ public record RentRules(DebtBook debts) {
             };
         }
 
-        private Plan offer(Rent rent, Optional<RentOffer> before) {
+        private ChangePlan offer(Rent rent, Optional<RentOffer> before) {
             RentOffer terms = change.terms();
             Rent stated = rent.under(terms);
             Verdict verdict = check(stated, terms);
             // The months that it has settled since are no difference.
             Rent rest = verdict == Verdict.NOT_DUE ? stated.notBefore(rent.nextMonth()) : stated;
             if (rent.isStated() && rest.equals(rent)) {
-                return Plan.refused(Verdict.CLAIM_EXISTS);
+                return ChangePlan.refused(Verdict.CLAIM_EXISTS);
             }
             if (verdict != Verdict.DONE || Months.ofDay(terms.firstDay()) < Months.earliestAt(debts.timeMillis())) {
-                return Plan.refused(verdict == Verdict.DONE ? Verdict.NOT_DUE : verdict);
+                return ChangePlan.refused(verdict == Verdict.DONE ? Verdict.NOT_DUE : verdict);
             }
             if (!debts.claims()
                     .hasRoom(landlord, Prices.of(terms) - before.map(Prices::of).orElse(0L))) {
-                return Plan.refused(Verdict.OVER_BUDGET);
+                return ChangePlan.refused(Verdict.OVER_BUDGET);
             }
-            return Plan.to(() -> debts.rents().setOffer(landlord, tenant, terms.name(), Optional.of(terms)))
+            return ChangePlan.to(() -> debts.rents().setOffer(landlord, tenant, terms.name(), Optional.of(terms)))
                     .concedingIf(rent.exceeds(stated))
                     .madeIf(before.equals(Optional.of(terms)));
         }
@@ -98,12 +98,12 @@ public record RentRules(DebtBook debts) {
         }
 
         /** Stating a held rent must not make a debt of the earlier months that its tenant has not confirmed. */
-        private Plan accept(Rent rent, RentOffer terms) {
+        private ChangePlan accept(Rent rent, RentOffer terms) {
             boolean isHeld = rent.collecting() == Rent.Collecting.HELD;
             Rent stated = (isHeld ? rent.stopped(Rent.Collecting.STOPPED, -1) : rent).under(terms);
             Verdict verdict = check(stated, terms);
             if (verdict != Verdict.DONE) {
-                return Plan.refused(verdict);
+                return ChangePlan.refused(verdict);
             }
             return granting(stated, () -> {
                 dropOffer();
@@ -111,13 +111,13 @@ public record RentRules(DebtBook debts) {
             });
         }
 
-        private Plan allow(Rent rent) {
+        private ChangePlan allow(Rent rent) {
             if (isClosed(landlord) || isClosed(tenant)) {
-                return Plan.refused(Verdict.ACCOUNT_CLOSED);
+                return ChangePlan.refused(Verdict.ACCOUNT_CLOSED);
             }
             if (change.ceiling()
                     < rent.notBefore(Months.earliestAt(debts.timeMillis())).highestAmount()) {
-                return Plan.refused(Verdict.BEYOND_CEILING);
+                return ChangePlan.refused(Verdict.BEYOND_CEILING);
             }
             return granting(rent, () -> {})
                     .madeIf(rent.ceiling() == change.ceiling()
@@ -128,14 +128,14 @@ public record RentRules(DebtBook debts) {
         }
 
         /** The tenant's mandate is for the ceiling, so it never shows less than can be collected. */
-        private Plan granting(Rent rent, Runnable besides) {
+        private ChangePlan granting(Rent rent, Runnable besides) {
             Access access = debts.accessOf(tenant);
             Optional<Mandate> replaced = access.mandate(rent.name());
             if (replaced.isPresent() && access.monthly(rent.name(), landlord).isEmpty()) {
-                return Plan.refused(Verdict.MANDATE_EXISTS);
+                return ChangePlan.refused(Verdict.MANDATE_EXISTS);
             }
             if (replaced.isEmpty() && access.mandates().size() >= Access.MAX_MANDATES) {
-                return Plan.refused(Verdict.UNFIT_CHANGE);
+                return ChangePlan.refused(Verdict.UNFIT_CHANGE);
             }
             var mandate = new Mandate.Monthly(
                     access.board().areOfficers() ? access.keys().getFirst() : signer.key(),
@@ -146,9 +146,9 @@ public record RentRules(DebtBook debts) {
             Optional<Mandate> granted = Optional.of(mandate);
             if (!debts.claims()
                     .hasRoom(tenant, Prices.of(access.withMandate(rent.name(), granted)) - Prices.of(access))) {
-                return Plan.refused(Verdict.OVER_BUDGET);
+                return ChangePlan.refused(Verdict.OVER_BUDGET);
             }
-            return Plan.to(() -> {
+            return ChangePlan.to(() -> {
                         Rent allowed = rent.withCeiling(change.ceiling()).with(Rent.Collecting.ALLOWED);
                         debts.rents().put(tenant, landlord, allowed, Optional.of(mandate));
                         debts.accessRules()
@@ -158,35 +158,35 @@ public record RentRules(DebtBook debts) {
                     .concedingIf(true);
         }
 
-        private Plan amend(Rent rent) {
+        private ChangePlan amend(Rent rent) {
             Rent changed = rent.costing(change.amount(), change.firstDay());
             if (change.firstDay() > rent.lastDay()) {
-                return Plan.refused(Verdict.NO_SUCH_CLAIM);
+                return ChangePlan.refused(Verdict.NO_SUCH_CLAIM);
             }
             if (changed.exceeds(rent) && change.amount() > rent.ceiling()) {
-                return Plan.refused(Verdict.BEYOND_CEILING);
+                return ChangePlan.refused(Verdict.BEYOND_CEILING);
             }
             if (changed.exceeds(rent) && isShortNotice(change.firstDay())) {
-                return Plan.refused(Verdict.SHORT_NOTICE);
+                return ChangePlan.refused(Verdict.SHORT_NOTICE);
             }
             return changed.steps().size() > Rent.MAX_STEPS
-                    ? Plan.refused(Verdict.UNFIT_CHANGE)
+                    ? ChangePlan.refused(Verdict.UNFIT_CHANGE)
                     : putting(rent, changed).concedingIf(rent.exceeds(changed));
         }
 
-        private Plan end(Rent rent) {
+        private ChangePlan end(Rent rent) {
             Rent changed = rent.endingOn(change.lastDay());
             if (change.lastDay() > rent.lastDay() && !rent.isOver()) {
-                return Plan.refused(Verdict.UNFIT_CHANGE);
+                return ChangePlan.refused(Verdict.UNFIT_CHANGE);
             }
             return !change.deed().isLandlords() && !changed.equals(rent) && isShortNotice(change.lastDay())
-                    ? Plan.refused(Verdict.SHORT_NOTICE)
+                    ? ChangePlan.refused(Verdict.SHORT_NOTICE)
                     : putting(rent, changed).concedingIf(true);
         }
 
         /** An offer that was made beside the earlier terms must not undo these. */
-        private Plan putting(Rent before, Rent changed) {
-            return Plan.to(() -> {
+        private ChangePlan putting(Rent before, Rent changed) {
+            return ChangePlan.to(() -> {
                         if (!changed.equals(before)) {
                             dropOffer();
                             debts.put(tenant, landlord, changed, debts.accessOf(tenant));

@@ -13,26 +13,26 @@ import java.util.function.Supplier;
  *
  * @param concedes it gives up or owns up to something, and so takes a quorum of a treasury's officers
  */
-record Plan(Verdict verdict, Runnable writing, boolean isMade, boolean concedes) {
-    static Plan to(Runnable writing) {
-        return new Plan(Verdict.DONE, writing, false, false);
+record ChangePlan(Verdict verdict, Runnable writing, boolean isMade, boolean concedes) {
+    static ChangePlan to(Runnable writing) {
+        return new ChangePlan(Verdict.DONE, writing, false, false);
     }
 
-    static Plan refused(Verdict verdict) {
-        return new Plan(verdict, () -> {}, false, false);
+    static ChangePlan refused(Verdict verdict) {
+        return new ChangePlan(verdict, () -> {}, false, false);
     }
 
-    Plan madeIf(boolean holds) {
-        return new Plan(verdict, writing, holds, concedes);
+    ChangePlan madeIf(boolean holds) {
+        return new ChangePlan(verdict, writing, holds, concedes);
     }
 
-    Plan concedingIf(boolean holds) {
-        return new Plan(verdict, writing, isMade, holds);
+    ChangePlan concedingIf(boolean holds) {
+        return new ChangePlan(verdict, writing, isMade, holds);
     }
 
     /** For that account, if the signer speaks for it. Nothing is planned before, so that no stranger learns from a verdict what is owed. */
     static Verdict carryOut(
-            DebtBook debts, ActingAccount signer, long own, long party, Motion motion, Supplier<Plan> planning) {
+            DebtBook debts, ActingAccount signer, long own, long party, Motion motion, Supplier<ChangePlan> planning) {
         Account account = debts.account(own).orElse(null);
         if (account == null
                 || (party != ClaimKey.ANYBODY && debts.account(party).isEmpty())) {
@@ -46,7 +46,7 @@ record Plan(Verdict verdict, Runnable writing, boolean isMade, boolean concedes)
         if (account.frozen() || access.isLocked()) {
             return Verdict.PAYER_LOCKED;
         }
-        Plan plan = planning.get();
+        ChangePlan plan = planning.get();
         Verdict verdict = plan.verdict;
         if (verdict == Verdict.DONE && isTreasury && plan.concedes) {
             // A vote after the quorum would keep one of the officer's places for ever.
