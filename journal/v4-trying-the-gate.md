@@ -39,6 +39,8 @@ a delay, when a guardian's key changed, and in a list of tenants.
 | Paying by hand and by link at once, eight times from two devices and three from one | Each was paid once. Four races ended by the shared number, the others by a search or the folder |
 | Links that were paid under versions 3 and 4, and rows on their terms 420 days later | Both rows were left out, and a third on other terms was paid. No date had been swept, since the new links came from a clock that was not set ahead |
 | A poll of version 3 in a private space, after the upgrade | A voter who had left replaced her ballot, and was refused the records. The command refused to open it again |
+| A voter who has left a private space of version 4 | She reads and saves her own poll, and is refused a later one, the list of polls and the members. The saved proof has neither the other question nor a record's key |
+| An archive that was begun after a rescue, on a public network | `audit` found its lines right, a long number's among them. It ran no block again |
 | A recovery that was pending across the upgrade | The landlord is owed February, and later months are held |
 | Shards behind 50 lost periods: the two oldest backups, a third 15 s later, and then three kills | All four nodes gave all 32 posts within a minute, and no erased text came back |
 | A treasury's 140 key epochs, an election, a new key by the elected officers, and a take-over that was killed once its first action had landed | All 140 posts opened, and the repeats sent nothing. One grant holds 512 secrets, so a kill *between* two grants of a space was not reached |
@@ -59,4 +61,4 @@ a delay, when a guardian's key changed, and in a list of tenants.
 - A removal still believes the notes about a *third* key that stays, and a leaver believes them about other members. A hostile member could use either.
 - A leaver gives only what the device at hand opens. The last member's leaving gives up all posts, also for somebody who is invited and has not joined.
 - The mirror's tables have bare numbers beside `accounts.name`. A spreadsheet rounds one of 16 digits, so a query for one should join the name.
-- Not tried: two rescues from one backup beyond its author's test, snapshots and archives with long numbers, and the page with them.
+- Not tried: two rescues from one backup beyond its author's test, and the page with long numbers. The nodes with empty disks were not seen to take a snapshot.
