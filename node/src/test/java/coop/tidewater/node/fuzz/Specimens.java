@@ -51,6 +51,7 @@ import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.StateProof;
 import coop.tidewater.protocol.roster.EpochId;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Ranges;
@@ -337,7 +338,7 @@ final class Specimens {
             founding.grant(member, space, Role.ADMIN);
             founding.addPost(space, member, "hello".getBytes(UTF_8));
             founding.addPost(space, member, "to be erased".getBytes(UTF_8));
-            genesis = founding.finish("fuzz", GENESIS.roster(), Genesis.Discipline.STANDARD);
+            genesis = founding.finish("fuzz", new Roster(0, GENESIS.roster().seats()), Genesis.Discipline.STANDARD);
         }
         Ledger ledger = Ledger.open(genesis, store, Runnable::run, new Cadence(1, 1, 1, 1));
         var transfer = new Operation.Transfer(1, 5);
