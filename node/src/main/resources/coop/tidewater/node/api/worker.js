@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down; and shows the mirror's pushes.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-dzSEuS06pwR4qeW2waSEQSghUdJGJCIRsYFkKFkNmbw=";
+const PAGE_HASH = "sha256-4odG3eVoZSV/mpHRAvh4CigdgZd7EKHQbuv5TBx9yZs=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
@@ -40,7 +40,7 @@ const NEWS = {
 
 addEventListener("push", (event) => {
   const { topic, account } = event.data.json();
-  if (!Object.hasOwn(NEWS, topic) || !/^\d{1,10}-\d\d$/.test(account)) return;
+  if (!Object.hasOwn(NEWS, topic) || !/^\d{1,18}-\d\d$/.test(account)) return;
   const [title, advice] = NEWS[topic];
   const isWarning = topic === "access";
   event.waitUntil(
