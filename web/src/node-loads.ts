@@ -1,6 +1,7 @@
 /** What a `SendWindow` knows of the nodes. The Java classes of the same names give the reasons. */
-import { Queue } from "./fair-line.ts";
+
 import { Estimate, type FailoverPolicy, type Finding, LEAST_PATIENCE_MILLIS } from "./policy.ts";
+import { Queue } from "./waiting-room.ts";
 
 export const NOBODY = -1;
 const WINDOW_SIZE = 384;

@@ -2,15 +2,15 @@
  * All of one client's requests of one kind: excess waits here, and only evidence causes a copy. It has no sockets, timers or clocks.
  * The Java library's `SendWindow` is its twin and gives the reason for each number; docs/window.txt holds the two alike.
  */
-import { BulkLimit, FairLine } from "./fair-line.ts";
+
 import { Credits, FaultEvidence, NOBODY } from "./node-loads.ts";
 import type { Failover, FailoverPolicy, Itinerary, Kind } from "./policy.ts";
+import { type Place, WaitingRoom } from "./waiting-room.ts";
 
 const SCOUTS = 4;
 const SCOUT_MILLIS = 2_000;
 const CONTROL_MILLIS = 100;
 const CONTROL_NODES = 3;
-const BULK_FROM = 64;
 const TICK_MILLIS = 25;
 
 interface Outgoing {
@@ -18,12 +18,12 @@ interface Outgoing {
   readonly wake: () => void;
   /** The nodes whose credit it holds. */
   readonly owing: Set<number>;
+  place: Place<Outgoing> | undefined;
   /** Undefined until it leaves the line. */
   failover: Failover | undefined;
   toSend: number[];
   begun: number;
   state: "new" | "joining" | "joined" | "over";
-  isBulk: boolean;
   isScout: boolean;
   isHeld: boolean;
 }
@@ -31,16 +31,10 @@ interface Outgoing {
 export class SendWindow {
   readonly #credits: Credits;
   readonly #evidence = new FaultEvidence();
-  readonly #bulkLimit = new BulkLimit();
-  readonly #line = new FairLine<Outgoing>();
-  readonly #bulkLine = new FairLine<Outgoing>();
-  readonly #openByAccount = new Map<bigint, number>();
+  readonly #waiting: WaitingRoom<Outgoing>;
   readonly #lastControls: number[] = [];
   #held: Outgoing[] = [];
   #scouts: { readonly request: Outgoing; readonly until: number }[] = [];
-  #othersUnderWay = 0;
-  #bulkUnderWay = 0;
-  #turn = 0;
   #lastAnswerer = NOBODY;
   #controlAt = -Infinity;
   #isAlarmSet = false;
@@ -53,6 +47,7 @@ export class SendWindow {
     private readonly alarm: (window: SendWindow, time: number) => void,
   ) {
     this.#credits = new Credits(policy);
+    this.#waiting = new WaitingRoom(kind === "action");
   }
 
   /** The request takes that account's turn. `wake` has it polled, since its turn or the evidence has come. */
@@ -65,7 +60,7 @@ export class SendWindow {
       toSend: [],
       begun: 0,
       state: "new",
-      isBulk: false,
+      place: undefined,
       isScout: false,
       isHeld: false,
     };
@@ -100,10 +95,7 @@ export class SendWindow {
   }
 
   #join(request: Outgoing, now: number): void {
-    const { account } = request;
-    request.isBulk =
-      this.kind === "action" && (this.#countOpen(account, 1) > BULK_FROM || this.#bulkLine.holds(account));
-    (request.isBulk ? this.#bulkLine : this.#line).add(account, request);
+    request.place = this.#waiting.enter(request.account, request);
     request.state = "joining";
     this.#admit(now);
     request.state = "joined";
@@ -112,29 +104,28 @@ export class SendWindow {
   #admit(now: number): void {
     if (this.#isAdmitting) return;
     this.#isAdmitting = true;
-    for (;;) {
-      const mayBulkGo = !this.#bulkLine.isEmpty && this.#bulkLimit.admits(this.#bulkUnderWay, this.#othersUnderWay);
-      if ((!mayBulkGo && this.#line.isEmpty) || this.#nodeWithRoom(now) === NOBODY) break;
-      this.#turn = (this.#turn + 1) % 3;
-      const next = (mayBulkGo && (this.#turn > 0 || this.#line.isEmpty) ? this.#bulkLine : this.#line).remove();
-      if (next.state !== "over") this.#leaveTheLine(next, now);
+    while (!this.#waiting.isEmpty && this.#nodeWithRoom(now) !== NOBODY) {
+      const next = this.#waiting.next();
+      if (!next) break;
+      this.#leaveTheLine(next, now);
     }
     this.#isAdmitting = false;
-    if (!this.#line.isEmpty || !this.#bulkLine.isEmpty || this.#held.length > 0) this.#setAlarm(now);
+    if (!this.#waiting.isEmpty || this.#held.length > 0) this.#setAlarm(now);
   }
 
-  #leaveTheLine(request: Outgoing, now: number): void {
+  #leaveTheLine(place: Place<Outgoing>, now: number): void {
+    const { request } = place;
     const node = this.#firstNode(now);
     const failover = this.policy.begin(this.kind, now, node);
     request.failover = failover;
     request.begun = now;
     this.#send(request, this.#isBusy ? failover.askOnly(node, now) : failover.poll(now));
-    this.#countUnderWay(request, 1);
+    this.#waiting.sent(place);
     if (request.state !== "joining") request.wake();
   }
 
   get #isBusy(): boolean {
-    return this.#othersUnderWay + this.#bulkUnderWay >= SCOUTS;
+    return this.#waiting.underWay >= SCOUTS;
   }
 
   #nodeWithRoom(now: number): number {
@@ -218,32 +209,19 @@ export class SendWindow {
     this.#evidence.answered(node, request.begun, failover.sentAt(node), now);
     if (this.kind === "action" && failover.sentAt(node) === request.begun) {
       this.#credits.receiptTook(node, now - request.begun);
-      this.#bulkLimit.receiptTook(now - request.begun, now);
+      this.#waiting.receiptTook(now - request.begun, now);
     }
     this.#end(request, now);
   }
 
   #end(request: Outgoing, now: number): void {
     if (request.state === "over") return;
-    if (request.state !== "new" && this.kind === "action") this.#countOpen(request.account, -1);
     request.state = "over";
+    if (request.place) this.#waiting.leave(request.place);
     if (!request.failover) return;
-    this.#countUnderWay(request, -1);
     for (const node of request.owing) this.#credits.giveBack(node);
     request.owing.clear();
     this.#admit(now);
-  }
-
-  #countOpen(account: bigint, change: number): number {
-    const open = (this.#openByAccount.get(account) ?? 0) + change;
-    if (open === 0) this.#openByAccount.delete(account);
-    else this.#openByAccount.set(account, open);
-    return open;
-  }
-
-  #countUnderWay({ isBulk }: Outgoing, change: number): void {
-    if (isBulk) this.#bulkUnderWay += change;
-    else this.#othersUnderWay += change;
   }
 
   #setAlarm(now: number): void {

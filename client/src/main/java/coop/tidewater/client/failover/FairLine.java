@@ -39,10 +39,6 @@ final class FairLine<T> {
         return byAccount.isEmpty();
     }
 
-    boolean holds(long account) {
-        return byAccount.containsKey(account);
-    }
-
     void add(long account, T request) {
         Queue<Waiter<T>> own = byAccount.computeIfAbsent(account, _ -> new ArrayDeque<>(1));
         if (own.isEmpty()) {

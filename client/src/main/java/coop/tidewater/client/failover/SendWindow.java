@@ -2,10 +2,9 @@ package coop.tidewater.client.failover;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.LongToIntFunction;
 import java.util.function.ObjLongConsumer;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All of one client's requests of one kind. Excess waits here, and only evidence causes a copy.
  *
- * <p>A node is given only so many requests that it has not acknowledged ({@link Credits}), and the rest wait in a {@link FairLine}. Of those
+ * <p>A node is given only so many requests that it has not acknowledged ({@link Credits}), and the rest wait in a {@link WaitingRoom}. Of those
  * that are overdue, a few <i>scouts</i> ask more nodes by the clock, as {@link Failover} says. The others are held until there is {@link
  * FaultEvidence} against their node. A device has so few requests that none waits and each may be a scout. It is not thread-safe.
  */
@@ -33,9 +32,6 @@ public final class SendWindow {
     /** They take turns, since a second node may be as bad as the first. */
     private static final int CONTROL_NODES = 3;
 
-    /** An account with so many open actions is a bulk sender. */
-    private static final int BULK_FROM = 64;
-
     private static final long TICK_MILLIS = 25;
 
     private record Scout(Outgoing request, long untilMillis) {}
@@ -46,17 +42,11 @@ public final class SendWindow {
     private final LongToIntFunction usualNode;
     private final Credits credits;
     private final FaultEvidence evidence = new FaultEvidence();
-    private final BulkLimit bulkLimit = new BulkLimit();
-    private final FairLine<Outgoing> line = new FairLine<>();
-    private final FairLine<Outgoing> bulkLine = new FairLine<>();
-    private final Map<Long, Integer> openByAccount = new HashMap<>();
+    private final WaitingRoom<Outgoing> waiting;
     private final Queue<Outgoing> held = new ArrayDeque<>();
     private final List<Scout> scouts = new ArrayList<>();
     private final List<Integer> lastControls = new ArrayList<>(0);
 
-    private int othersUnderWay;
-    private int bulkUnderWay;
-    private int turn;
     private int lastAnswerer = Credits.NOBODY;
     private long controlMillis = Long.MIN_VALUE;
     private boolean isAlarmSet;
@@ -78,6 +68,7 @@ public final class SendWindow {
         this.usualNode = usualNode;
         this.alarm = alarm;
         credits = new Credits(policy, parts);
+        waiting = new WaitingRoom<>(kind == Failover.Kind.ACTION);
     }
 
     /**
@@ -102,28 +93,24 @@ public final class SendWindow {
         admit(nowMillis);
     }
 
-    /** Lets requests out of the lines for as long as a node has room. Bulk gets two turns in three, as in its limit. */
+    /** Lets requests out of the lines for as long as a node has room. */
     private void admit(long nowMillis) {
         if (isAdmitting) {
             return;
         }
         isAdmitting = true;
         try {
-            while (true) {
-                boolean mayBulkGo = !bulkLine.isEmpty() && bulkLimit.admits(bulkUnderWay, othersUnderWay);
-                if ((!mayBulkGo && line.isEmpty()) || nodeWithRoom(nowMillis) == Credits.NOBODY) {
+            while (!waiting.isEmpty() && nodeWithRoom(nowMillis) != Credits.NOBODY) {
+                Optional<WaitingRoom.Place<Outgoing>> next = waiting.next();
+                if (next.isEmpty()) {
                     break;
                 }
-                turn = (turn + 1) % 3;
-                Outgoing next = (mayBulkGo && (turn > 0 || line.isEmpty()) ? bulkLine : line).remove();
-                if (!next.isOver) {
-                    next.leaveTheLine(nowMillis);
-                }
+                next.get().request.leaveTheLine(next.get(), nowMillis);
             }
         } finally {
             isAdmitting = false;
         }
-        if (!line.isEmpty() || !bulkLine.isEmpty() || !held.isEmpty()) {
+        if (!waiting.isEmpty() || !held.isEmpty()) {
             setAlarm(nowMillis);
         }
     }
@@ -136,7 +123,7 @@ public final class SendWindow {
     }
 
     private boolean isBusy() {
-        return othersUnderWay + bulkUnderWay >= SCOUTS;
+        return waiting.underWay() >= SCOUTS;
     }
 
     private int nodeWithRoom(long nowMillis) {
@@ -169,14 +156,15 @@ public final class SendWindow {
         /** The nodes whose credit it holds. */
         private final List<Integer> owing = new ArrayList<>(1);
 
+        /** Null until it is first polled. */
+        private WaitingRoom.@Nullable Place<Outgoing> place;
+
         /** Null until it leaves the line. */
         private @Nullable Failover failover;
 
         private List<Integer> toSend = List.of();
         private long begunMillis;
-        private boolean hasJoined;
         private boolean isJoining;
-        private boolean isBulk;
         private boolean isScout;
         private boolean isHeld;
         private boolean isOver;
@@ -193,7 +181,7 @@ public final class SendWindow {
 
         @Override
         public List<Integer> poll(long nowMillis) {
-            if (!hasJoined) {
+            if (place == null) {
                 join(nowMillis);
             } else if (toSend.isEmpty() && isOverdue(nowMillis)) {
                 copyOrHold(nowMillis);
@@ -204,29 +192,21 @@ public final class SendWindow {
         }
 
         private void join(long nowMillis) {
-            hasJoined = true;
-            isBulk = kind == Failover.Kind.ACTION
-                    && (openByAccount.merge(account, 1, Integer::sum) > BULK_FROM || bulkLine.holds(account));
-            (isBulk ? bulkLine : line).add(account, this);
+            place = waiting.enter(account, this);
             isJoining = true;
             admit(nowMillis);
             isJoining = false;
         }
 
-        void leaveTheLine(long nowMillis) {
+        void leaveTheLine(WaitingRoom.Place<Outgoing> itsPlace, long nowMillis) {
             int node = firstNode(nowMillis);
             failover = policy.begin(kind, node, nowMillis);
             begunMillis = nowMillis;
             send(isBusy() ? failover.askOnly(node, nowMillis) : failover.poll(nowMillis));
-            count(1);
+            waiting.sent(itsPlace);
             if (!isJoining) {
                 wake.run();
             }
-        }
-
-        private void count(int change) {
-            bulkUnderWay += isBulk ? change : 0;
-            othersUnderWay += isBulk ? 0 : change;
         }
 
         boolean isOverdue(long nowMillis) {
@@ -315,7 +295,7 @@ public final class SendWindow {
             evidence.answered(node, begunMillis, attempts.sentMillis(node), nowMillis);
             if (kind == Failover.Kind.ACTION && attempts.sentMillis(node) == begunMillis) {
                 credits.receiptTook(node, nowMillis - begunMillis);
-                bulkLimit.receiptTook(nowMillis - begunMillis, nowMillis);
+                waiting.receiptTook(nowMillis - begunMillis, nowMillis);
             }
             abandoned(nowMillis);
         }
@@ -326,11 +306,10 @@ public final class SendWindow {
                 return;
             }
             isOver = true;
-            if (hasJoined && kind == Failover.Kind.ACTION) {
-                openByAccount.computeIfPresent(account, (_, open) -> open == 1 ? null : open - 1);
+            if (place != null) {
+                waiting.leave(place);
             }
             if (failover != null) {
-                count(-1);
                 owing.forEach(credits::giveBack);
                 owing.clear();
                 admit(nowMillis);

@@ -9,7 +9,8 @@
  * FirstCopy        which of its copies are called repeats
  * SendWindow       all of a client's requests: which wait, and which may be copied
  * Credits          which node has room
- * FairLine         whose turn it is
+ * WaitingRoom      whose turn it is
+ * FairLine         one of its lines
  * BulkLimit        how much a treasury may have under way
  * FaultEvidence    whether a node fails, or the network is slow
  * Estimate         how long something usually takes

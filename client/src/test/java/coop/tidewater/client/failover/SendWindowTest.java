@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +79,33 @@ class SendWindowTest {
         assertThat(order.indexOf(-1)).isLessThan(4);
         assertThat(order.stream().filter(transfer -> transfer >= 0).toList()).isSorted();
         assertThat(line.isEmpty()).isTrue();
+    }
+
+    @Test
+    void aBusyMemberIsNotOneAmongHundredsOfTreasuries() {
+        var room = new WaitingRoom<Long>(true);
+        for (int transfer = 0; transfer < 100; transfer++) {
+            LongStream.range(0, 300).forEach(treasury -> room.enter(treasury, treasury));
+        }
+        var underWay = new ArrayDeque<WaitingRoom.Place<Long>>();
+        Runnable admit = () -> Stream.generate(room::next)
+                .takeWhile(Optional::isPresent)
+                .map(Optional::get)
+                .forEach(place -> {
+                    room.sent(place);
+                    underWay.add(place);
+                });
+        admit.run();
+        List<WaitingRoom.Place<Long>> latest = List.copyOf(underWay).reversed().subList(0, 100);
+        IntStream.range(0, 20).forEach(_ -> room.enter(-1, -1L));
+        admit.run();
+
+        for (WaitingRoom.Place<Long> receipted : latest) {
+            room.leave(receipted);
+            admit.run();
+        }
+
+        assertThat(underWay.stream().filter(place -> place.request < 0)).hasSize(20);
     }
 
     @Test

@@ -1,4 +1,6 @@
 /** Whose request a `SendWindow` sends next. The Java classes of the same names give the reasons. */
+const BULK_FROM = 4;
+const BACKLOG_FROM = 64;
 const FIRST_BULK = 256;
 const LEAST_BULK = 32;
 const LEAST_PERIOD_MILLIS = 100;
@@ -35,7 +37,7 @@ interface Waiter<T> {
 }
 
 /** Every other turn goes round the accounts, and the turns between go to the oldest request. */
-export class FairLine<T> {
+class FairLine<T> {
   readonly #byAccount = new Map<bigint, Queue<Waiter<T>>>();
   readonly #byAge = new Queue<Waiter<T>>();
   readonly #round = new Queue<Queue<Waiter<T>>>();
@@ -43,10 +45,6 @@ export class FairLine<T> {
 
   get isEmpty(): boolean {
     return this.#byAccount.size === 0;
-  }
-
-  holds(account: bigint): boolean {
-    return this.#byAccount.has(account);
   }
 
   add(account: bigint, request: T): void {
@@ -74,7 +72,7 @@ export class FairLine<T> {
 }
 
 /** How many actions of bulk senders may await their receipts. It grows only while receipts take little longer than at their best. */
-export class BulkLimit {
+class BulkLimit {
   #limit = FIRST_BULK;
   #isDoubling = true;
   #wasReached = false;
@@ -111,5 +109,89 @@ export class BulkLimit {
       this.#isDoubling = false;
       this.#limit = max(LEAST_BULK, floor(this.#limit / 2), floor((this.#limit * target) / mean));
     }
+  }
+}
+
+export interface Place<T> {
+  readonly request: T;
+  readonly account: bigint;
+  readonly load: { open: number; underWay: number; waitingInBulk: number };
+  isBulk: boolean;
+  state: "waiting" | "under way" | "over";
+}
+
+/** All requests pass through one line. Those of an account that sends in bulk then wait again, for the limit. */
+export class WaitingRoom<T> {
+  readonly #bulkLimit = new BulkLimit();
+  readonly #line = new FairLine<Place<T>>();
+  readonly #busyLine = new FairLine<Place<T>>();
+  readonly #backlogLine = new FairLine<Place<T>>();
+  readonly #loads = new Map<bigint, Place<T>["load"]>();
+  #othersUnderWay = 0;
+  #bulkUnderWay = 0;
+  #turn = 0;
+
+  constructor(private readonly limitsBulk: boolean) {}
+
+  get isEmpty(): boolean {
+    return this.#line.isEmpty && this.#busyLine.isEmpty && this.#backlogLine.isEmpty;
+  }
+
+  get underWay(): number {
+    return this.#othersUnderWay + this.#bulkUnderWay;
+  }
+
+  enter(account: bigint, request: T): Place<T> {
+    const load = this.#loads.get(account) ?? { open: 0, underWay: 0, waitingInBulk: 0 };
+    const place: Place<T> = { request, account, load, isBulk: false, state: "waiting" };
+    this.#loads.set(account, load);
+    load.open++;
+    this.#line.add(account, place);
+    return place;
+  }
+
+  /** The place whose turn it is, unless all must wait. It counts as under way from when it is `sent`. */
+  next(): Place<T> | undefined {
+    const [line, busy, backlog] = [this.#line, this.#busyLine, this.#backlogLine];
+    for (;;) {
+      const mayBulkGo =
+        !(busy.isEmpty && backlog.isEmpty) && this.#bulkLimit.admits(this.#bulkUnderWay, this.#othersUnderWay);
+      if (!mayBulkGo && line.isEmpty) return undefined;
+      this.#turn = (this.#turn + 1) % 3;
+      const bulk = backlog.isEmpty || (this.#turn === 1 && !busy.isEmpty) ? busy : backlog;
+      const place = (!mayBulkGo || (this.#turn === 0 && !line.isEmpty) ? line : bulk).remove();
+      if (place.isBulk) place.load.waitingInBulk--;
+      if (place.state !== "over" && (place.isBulk || !this.#waitsAgain(place))) return place;
+    }
+  }
+
+  sent(place: Place<T>): void {
+    place.state = "under way";
+    this.#countUnderWay(place, 1);
+  }
+
+  receiptTook(millis: number, now: number): void {
+    this.#bulkLimit.receiptTook(millis, now);
+  }
+
+  leave(place: Place<T>): void {
+    if (place.state === "under way") this.#countUnderWay(place, -1);
+    place.state = "over";
+    if (--place.load.open === 0) this.#loads.delete(place.account);
+  }
+
+  #waitsAgain(place: Place<T>): boolean {
+    const { load } = place;
+    place.isBulk = this.limitsBulk && (load.underWay >= BULK_FROM || load.waitingInBulk > 0);
+    if (!place.isBulk) return false;
+    load.waitingInBulk++;
+    (load.open < BACKLOG_FROM ? this.#busyLine : this.#backlogLine).add(place.account, place);
+    return true;
+  }
+
+  #countUnderWay({ load, isBulk }: Place<T>, change: number): void {
+    load.underWay += change;
+    if (isBulk) this.#bulkUnderWay += change;
+    else this.#othersUnderWay += change;
   }
 }
