@@ -13,6 +13,7 @@ import coop.tidewater.replica.host.Submission;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ public final class Lifecycle {
         /** All that it knows of its peers is old, so it cannot tell how far behind it is. */
         SWAMPED(Phase.CATCHING_UP, "its processor to work off the peers' messages"),
         FILLING_IN(Phase.FILLING_IN, "its copy of history"),
+        /** It votes, and would serve if its client API were not so slow still. */
+        WARMING_UP(Phase.STARTING, "its client API to warm up"),
         SERVING(Phase.SERVING, ""),
         /** It answers reads from its last block, but gets no action ordered. */
         STALLED(Phase.STALLED, "a supermajority to make blocks with it"),
@@ -61,6 +64,7 @@ public final class Lifecycle {
     private volatile @Nullable Sighting last;
     private volatile boolean areMostPeersUnread;
     private volatile @Nullable State verdict;
+    private volatile BooleanSupplier isWarm = () -> true;
 
     // Both are the replica's thread's.
     private final BitSet unreadPeers = new BitSet();
@@ -70,6 +74,10 @@ public final class Lifecycle {
         this.id = id;
         this.threads = threads;
         this.clock = clock;
+    }
+
+    void serveOnlyOnce(BooleanSupplier hasWarmedUp) {
+        isWarm = hasWarmedUp;
     }
 
     /** The replica has come to a message that had waited so long. */
@@ -123,7 +131,10 @@ public final class Lifecycle {
         }
         // A node whose seat was removed while it was silent is never told so, and seems to itself to be cut off.
         boolean isStalled = seen.admission != Submission.TAKEN || millis - seen.blockMillis > STALLED_AFTER.toMillis();
-        return isStalled && seen.standing != State.CATCHING_UP ? State.STALLED : seen.standing;
+        if (seen.standing == State.CATCHING_UP) {
+            return State.CATCHING_UP;
+        }
+        return isStalled ? State.STALLED : isWarm.getAsBoolean() ? seen.standing : State.WARMING_UP;
     }
 
     private static boolean isHarmless(Throwable cause) {

@@ -54,7 +54,7 @@ public final class Sockets implements Connections {
 
     @Override
     public void warmUpFor(List<Event> logged) {
-        warmup.suit(logged);
+        warmup.suit(logged, node.config().tls());
     }
 
     @Override
@@ -132,6 +132,7 @@ public final class Sockets implements Connections {
         sweeper.also(new KeySweeper(new RetiredKeys(config.keyFile()), ledger, host::status));
         sweeper.also(new DiskWatch(disks));
         watchThreads();
+        loop.lifecycle().serveOnlyOnce(warmup::isOver);
         loop.start(running.replica(), node::readableHeight, mesh()::flush);
         warmup.nodeHasOpened();
     }

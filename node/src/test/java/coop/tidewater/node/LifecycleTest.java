@@ -11,6 +11,7 @@ import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.host.Submission;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -28,6 +29,18 @@ class LifecycleTest implements Clock {
         assertThat(phase()).isEqualTo(Phase.CATCHING_UP);
 
         lifecycle.observe(currentAt(645, true), Submission.TAKEN, 639);
+        assertThat(phase()).isEqualTo(Phase.SERVING);
+    }
+
+    @Test
+    void aColdNodeSaysThatItServesOnlyOnceItIsWarm() {
+        var isWarm = new AtomicBoolean();
+        lifecycle.serveOnlyOnce(isWarm::get);
+        lifecycle.observe(currentAt(1, true), Submission.TAKEN, 1);
+        assertThat(phase()).isEqualTo(Phase.STARTING);
+        assertThat(lifecycle.status().reason()).contains("warm up");
+
+        isWarm.set(true);
         assertThat(phase()).isEqualTo(Phase.SERVING);
     }
 

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +42,10 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private static final int MAX_DECODED_LONG_RECORDS = 2048;
     private static final int MIN_CHANGES_TO_SHARE_OUT = 1024;
     private static final int MAX_EXPECTED_CHANGES = 1 << 15;
+
+    private static final int LATELY_DECODED = 512;
+
+    private record Decoded<T>(byte[] bytes, T record) {}
 
     private record Sealed(Run changes, long count, List<Long> changedCards) {}
 
@@ -63,6 +68,8 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
 
     /** Readers' copies of long certified records, which would otherwise be decoded again for each action. */
     private final Map<Long, T> decodedLongRecords = new ConcurrentHashMap<>();
+
+    private final AtomicReferenceArray<@Nullable Decoded<T>> latelyDecoded = new AtomicReferenceArray<>(LATELY_DECODED);
 
     HotArray(Store store, StateTable<T> contents, OffHeap memory) {
         this(store, contents, memory, _ -> {});
@@ -343,8 +350,22 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         }
         return certifiedBytes(number)
                 .map(bytes -> bytes.length < LONG_RECORD_BYTES
-                        ? Decoder.whole(bytes, decode)
+                        ? decoded(number, bytes)
                         : decodedLongRecords.computeIfAbsent(number, _ -> Decoder.whole(bytes, decode)));
+    }
+
+    /** A client's request looks at the same few records several times. Any thread may call this. */
+    T decoded(long number, byte[] bytes) {
+        int place = (int) (number % latelyDecoded.length());
+        Decoded<T> last = latelyDecoded.get(place);
+        if (last != null && Arrays.equals(last.bytes, bytes)) {
+            return last.record;
+        }
+        T record = Decoder.whole(bytes, decode);
+        if (bytes.length < LONG_RECORD_BYTES) {
+            latelyDecoded.lazySet(place, new Decoded<>(bytes, record));
+        }
+        return record;
     }
 
     /** The certified record with its path; nothing if there is no such record. */

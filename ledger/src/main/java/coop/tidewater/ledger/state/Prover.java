@@ -126,8 +126,10 @@ final class Prover {
                             if (begun.proof.leaves().isEmpty()) {
                                 return begun;
                             }
-                            StateRecord record = Decoder.whole(
-                                    begun.proof.leaves().getFirst().record(), table.decoder());
+                            StateRecord record = state.arrayOf(table)
+                                    .decoded(
+                                            begun.proof.summary().placeOf(table, owner.number()),
+                                            begun.proof.leaves().getFirst().record());
                             byte[] body = TreeProof.of(
                                     record.tree(), ref -> source.get(owner, ref), tree -> query.read(record, tree));
                             return new Begun(

@@ -4,7 +4,9 @@ import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.replica.host.FairQueue;
 import coop.tidewater.replica.host.FairShare;
 import coop.tidewater.replica.host.TokenBucket;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -23,6 +25,9 @@ public final class FairScheduler {
     /** A resource that is rationed may be used without a pause for this long. */
     private static final double BURST_NANOS = 10_000_000;
 
+    /** An I/O thread that has had jobs waiting for so long without a break is contended. */
+    private static final long CALM_NANOS = 10_000_000;
+
     private static final double NANOS_PER_SECOND = 1e9;
 
     final class Job {
@@ -31,6 +36,9 @@ public final class FairScheduler {
         private final int slots;
         private final Supplier<CompletableFuture<Long>> work;
         private final Runnable then;
+        /** It is in the fair queue, or was when it began. */
+        private boolean isCounted;
+
         private boolean isWaiting = true;
 
         private Job(
@@ -46,7 +54,11 @@ public final class FairScheduler {
             synchronized (FairScheduler.this) {
                 if (isWaiting) {
                     isWaiting = false;
-                    waiting.withdraw(path, this);
+                    if (isCounted) {
+                        waiting.withdraw(path, this);
+                    } else {
+                        uncontended.remove(this);
+                    }
                 }
             }
         }
@@ -55,6 +67,10 @@ public final class FairScheduler {
     private final DoorClock clock;
     private final @Nullable Executor pool;
     private final FairQueue<Job> waiting = new FairQueue<>();
+    /** While an I/O thread keeps up, the order of its jobs hardly matters, and to count them would cost as much as a read. */
+    private final Queue<Job> uncontended = new ArrayDeque<>();
+
+    private long uncontendedSinceNanos;
     private final TokenBucket ration = new TokenBucket();
     private double share = Double.POSITIVE_INFINITY;
     private LongSupplier pauseNanos = () -> 0;
@@ -101,8 +117,26 @@ public final class FairScheduler {
             Source source, List<FairShare> path, int slots, Supplier<CompletableFuture<Long>> work, Runnable then) {
         var job = new Job(source, path, slots, work, then);
         source.jobs.add(job);
-        waiting.add(job.path, job);
+        if (isUncontended()) {
+            uncontendedSinceNanos = isDispatchDue ? uncontendedSinceNanos : clock.nowNanos();
+            uncontended.add(job);
+        } else {
+            count(job);
+        }
         dispatchSoon(source.thread);
+    }
+
+    private boolean isUncontended() {
+        return pool == null && share == Double.POSITIVE_INFINITY && waiting.isEmpty();
+    }
+
+    private void count(Job job) {
+        job.isCounted = true;
+        waiting.add(job.path, job);
+    }
+
+    private boolean canBegin() {
+        return freeSlots > 0 && !(waiting.isEmpty() && uncontended.isEmpty());
     }
 
     /** Takes that much of the ration, if some is left and nobody waits for it. The caller then needs no turn. */
@@ -116,12 +150,14 @@ public final class FairScheduler {
 
     /** For work that could not wait for its turn. */
     public synchronized void charge(Source source, long nanos) {
-        waiting.charge(source.path(), (double) nanos);
+        if (!isUncontended()) {
+            waiting.charge(source.path(), (double) nanos);
+        }
     }
 
     /** Never at once: all sockets that are ready must first have had their say, or the first to be read would win. */
     private void dispatchSoon(IoThread thread) {
-        if (!isDispatchDue && freeSlots > 0 && !waiting.isEmpty()) {
+        if (!isDispatchDue && canBegin()) {
             isDispatchDue = true;
             thread.post(() -> dispatch(thread));
         }
@@ -139,17 +175,21 @@ public final class FairScheduler {
     }
 
     private synchronized void dispatchAgain(IoThread thread) {
-        isDispatchDue = freeSlots > 0 && !waiting.isEmpty();
+        isDispatchDue = canBegin();
         if (isDispatchDue) {
             thread.postAfter(restNanos(), () -> dispatch(thread));
         }
     }
 
     private synchronized @Nullable Job next() {
-        if (freeSlots <= 0 || waiting.isEmpty() || restNanos() > 0) {
+        if (!canBegin() || restNanos() > 0) {
             return null;
         }
-        Job job = waiting.remove();
+        if (!uncontended.isEmpty() && clock.nowNanos() - uncontendedSinceNanos > CALM_NANOS) {
+            uncontended.forEach(this::count);
+            uncontended.clear();
+        }
+        Job job = uncontended.isEmpty() ? waiting.remove() : uncontended.remove();
         job.isWaiting = false;
         freeSlots -= pool == null ? 0 : job.slots;
         return job;
@@ -207,7 +247,9 @@ public final class FairScheduler {
     }
 
     private synchronized void spend(Job job, long nanos) {
-        waiting.charge(job.path, (double) nanos);
+        if (job.isCounted) {
+            waiting.charge(job.path, (double) nanos);
+        }
         ration.spend(nanos);
     }
 }

@@ -192,12 +192,12 @@ public final class ClientSocket extends ChannelDuplexHandler implements ClientWi
     @Override
     public void flush(ChannelHandlerContext unused) {
         if (context.channel().isActive()) {
+            caller.update();
             if (caller.hasTurn()) {
                 caller.thread().post(this::proceed);
             } else {
                 proceed();
             }
-            caller.update();
         } else {
             unsent.releaseAndFailAll(context, new ClosedChannelException());
         }

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -52,7 +53,10 @@ public final class TlsHandshake extends ChannelInboundHandlerAdapter {
 
     private final Caller caller;
     private final FairScheduler scheduler;
-    private final SslContext tls;
+    private final ApiTls certificates;
+
+    /** The one that was current at its first flight. */
+    private @Nullable SslContext tls;
 
     /**
      * Made only when there is something to read, so that a silent connection costs none. The pool takes it out while it works,
@@ -68,10 +72,10 @@ public final class TlsHandshake extends ChannelInboundHandlerAdapter {
     private int turnsAhead;
     private boolean isAnswered;
 
-    public TlsHandshake(Caller caller, FairScheduler scheduler, SslContext tls) {
+    public TlsHandshake(Caller caller, FairScheduler scheduler, ApiTls certificates) {
         this.caller = caller;
         this.scheduler = scheduler;
-        this.tls = tls;
+        this.certificates = certificates;
     }
 
     @Override
@@ -98,6 +102,7 @@ public final class TlsHandshake extends ChannelInboundHandlerAdapter {
         SSLEngine engine = resting.getAndSet(null);
         try {
             if (engine == null) {
+                tls = certificates.context();
                 engine = tls.newEngine(context.alloc());
                 engine.beginHandshake();
             }
@@ -148,16 +153,18 @@ public final class TlsHandshake extends ChannelInboundHandlerAdapter {
         }
         if (step.reply().length > 0) {
             isAnswered = true;
-            context.writeAndFlush(Unpooled.wrappedBuffer(step.reply()));
+            context.write(Unpooled.wrappedBuffer(step.reply()));
         }
         caller.hold(false);
         if (step.state() == State.GOING_ON) {
             resting.set(engine);
+            context.flush();
         } else {
-            SslHandler handler = ApiTls.handlerOf(tls, engine);
+            SslHandler handler = ApiTls.handlerOf(Objects.requireNonNull(tls), engine);
             context.pipeline().addAfter(context.name(), null, handler);
             context.pipeline().context(handler).fireChannelRead(Unpooled.wrappedBuffer(firstRequest.toByteArray()));
             context.fireChannelRead(Unpooled.wrappedBuffer(received));
+            context.flush(); // Only now, so that the session's tickets can share a packet with the first answer.
             context.pipeline().remove(this);
         }
     }

@@ -17,10 +17,12 @@ import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
 import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -35,6 +37,8 @@ public final class Target {
 
     /** A bit becomes a dozen bytes. */
     private static final int JSON_ROLL_PAGES = 64;
+
+    private static final Pattern NUMBER = Pattern.compile("[0-9]{1,19}");
 
     private final QueryStringDecoder url;
 
@@ -179,7 +183,9 @@ public final class Target {
     }
 
     public static long number(String text) {
-        require(text.matches("[0-9]{1,19}"), "'" + text + "' is not a number of at most 19 digits");
+        if (!NUMBER.matcher(text).matches()) {
+            throw new MalformedException("'" + text + "' is not a number of at most 19 digits");
+        }
         return Long.parseLong(text);
     }
 }

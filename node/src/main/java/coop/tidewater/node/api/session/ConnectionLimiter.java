@@ -31,6 +31,7 @@ final class ConnectionLimiter {
     private final Holdings<Caller> memory = new Holdings<>();
     private final Holdings<Caller> staying = new Holdings<>();
     private final Set<Caller> leaving = new LinkedHashSet<>();
+    private volatile boolean isHalfFull;
 
     ConnectionLimiter(ApiBudget budget, ApiMetrics metrics, DoorClock clock) {
         this.clock = clock;
@@ -47,7 +48,7 @@ final class ConnectionLimiter {
     }
 
     synchronized void opened(Caller newcomer) {
-        used(newcomer);
+        stay(newcomer);
         if (staying.total() > maxStaying) {
             Caller oldest = staying.largest();
             staying.remove(oldest);
@@ -78,8 +79,14 @@ final class ConnectionLimiter {
                         .findFirst();
     }
 
-    /** Of equals, the connection that has been idle longest is the first to go. */
-    synchronized void used(Caller caller) {
+    /** Of equals, the connection that has been idle longest is the first to go. Use is noted only once half the places are taken. */
+    void used(Caller caller) {
+        if (isHalfFull) {
+            stay(caller);
+        }
+    }
+
+    private synchronized void stay(Caller caller) {
         // A decoder may pass on one more message after the close.
         if (!caller.isGone() && !leaving.contains(caller)) {
             staying.set(caller, caller.source().path(), 1);
@@ -121,6 +128,7 @@ final class ConnectionLimiter {
     }
 
     private void report() {
+        isHalfFull = staying.total() >= maxStaying / 2;
         metrics.holding(staying.total() + leaving.size(), memory.total());
     }
 }
