@@ -34,8 +34,8 @@ A new client asks the new question once it knows of version 4. Before that it as
 
 | | Before | After |
 |---|---|---|
-| The median block, ms | 28.9, 31.0, 31.1 | 29.8, 29.6, 30.5 |
-| The mean action, µs | 7.9, 8.2, 8.1 | 8.4, 25.8, 8.0 |
+| The median block, ms | 28.9, 31.0, 31.1, 32.7, 31.1 | 29.8, 29.6, 30.5, 29.8, 30.4 |
+| The mean action, µs | 7.9, 8.2, 8.1, 8.4, 8.3 | 8.4, 25.8, 8.0, 7.8, 7.9 |
 
 The 25.8 is a stall of 6.5 s. The old run just before it had one of 0.4 s, so it was probably the shared disk, but that was not shown. Checking a signature's key runs no new code.
 

@@ -4,6 +4,7 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.protocol.roster.Roster;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -15,6 +16,10 @@ import java.util.stream.Stream;
 /** For each piece of a snapshot, a ledger that is being restored and waits for just that piece. */
 final class Restorations {
     private record Waiting(Ledger ledger, PieceId id, byte[] genuine) {}
+
+    /** Only the newest version has every kind of piece. */
+    private static final Ledger DONOR =
+            Specimens.smallLedger(new Roster(0, Specimens.LEDGER.roster().seats()));
 
     private static final List<Waiting> ALL = IntStream.iterate(0, piecesHeld -> piecesHeld + 1)
             .mapToObj(Restorations::after)
@@ -47,16 +52,15 @@ final class Restorations {
     }
 
     private static Optional<Waiting> after(int piecesHeld) {
-        Ledger donor = Specimens.LEDGER;
-        Ledger ledger = Ledger.open(donor.genesis(), new MemoryStore());
-        ledger.restore(donor.snapshots().getFirst(), List.of());
+        Ledger ledger = Ledger.open(DONOR.genesis(), new MemoryStore());
+        ledger.restore(DONOR.snapshots().getFirst(), List.of());
         var wanted = new ArrayDeque<>(ledger.takeShortfall().pieces());
         for (int i = 0; i < piecesHeld; i++) {
             PieceId id = wanted.remove();
-            ledger.take(id, donor.piece(id).orElseThrow());
+            ledger.take(id, DONOR.piece(id).orElseThrow());
             wanted.addAll(ledger.takeShortfall().pieces());
         }
         return Optional.ofNullable(wanted.peek())
-                .map(id -> new Waiting(ledger, id, donor.piece(id).orElseThrow()));
+                .map(id -> new Waiting(ledger, id, DONOR.piece(id).orElseThrow()));
     }
 }

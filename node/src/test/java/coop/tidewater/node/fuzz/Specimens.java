@@ -88,7 +88,7 @@ final class Specimens {
 
     static final Genesis GENESIS = Genesis.fromBytes(hex(VECTORS.get("genesis")));
     static final Hash NETWORK = GENESIS.hash();
-    static final Ledger LEDGER = smallLedger();
+    static final Ledger LEDGER = smallLedger(GENESIS.roster());
     static final List<Query<?>> QUERIES = List.of(
             new Query.OfAccount(0),
             new Query.OfSpace(0),
@@ -329,7 +329,7 @@ final class Specimens {
         return Action.sign(network, 0, KEY, 3, new Operation.Transfer(1, 5));
     }
 
-    private static Ledger smallLedger() {
+    static Ledger smallLedger(Roster roster) {
         var store = new MemoryStore();
         Genesis genesis;
         try (Founding founding = Founding.inStore(store, 1)) {
@@ -338,7 +338,7 @@ final class Specimens {
             founding.grant(member, space, Role.ADMIN);
             founding.addPost(space, member, "hello".getBytes(UTF_8));
             founding.addPost(space, member, "to be erased".getBytes(UTF_8));
-            genesis = founding.finish("fuzz", new Roster(0, GENESIS.roster().seats()), Genesis.Discipline.STANDARD);
+            genesis = founding.finish("fuzz", roster, Genesis.Discipline.STANDARD);
         }
         Ledger ledger = Ledger.open(genesis, store, Runnable::run, new Cadence(1, 1, 1, 1));
         var transfer = new Operation.Transfer(1, 5);
