@@ -29,6 +29,7 @@ public final class Checkpointer {
     private long bodyBytesSinceCheckpoint;
     private BlockHeader lastSynced;
     private long savedAheadHeight;
+    private volatile long syncedAheadHeight;
     private Manifest manifest;
     private volatile Anchor durable;
 
@@ -51,12 +52,16 @@ public final class Checkpointer {
         batch.add(state.posts()
                 .uncertifiedBodies(
                         block.header().height() - state.anchor().header().height() - 1));
-        disk.submit(batch);
+        disk.submitInBulk(batch);
         savedAheadHeight = block.header().height();
     }
 
     boolean isSavedAhead(long height) {
         return height <= savedAheadHeight;
+    }
+
+    boolean awaitsSync(long height) {
+        return isSavedAhead(height) && height > syncedAheadHeight;
     }
 
     /** Saves a block and shows it to readers. Whoever sees its numbers used can also find its receipts. */
@@ -71,7 +76,7 @@ public final class Checkpointer {
             sync(); // Events of the next epoch must never be on a disk that lacks its roster.
         } else if (isSavedAhead(header.height())) {
             lastSynced = header;
-            durable = state.anchor();
+            noteDurable(state.anchor());
         } else if (cadence.blocksBetween(lastSynced, header) >= cadence.blocksPerSync()) {
             startSync();
         }
@@ -164,7 +169,18 @@ public final class Checkpointer {
     void startSync() {
         Anchor newest = state.anchor();
         lastSynced = newest.header();
-        disk.sync(() -> durable = newest);
+        long savedAhead = savedAheadHeight;
+        disk.sync(() -> {
+            syncedAheadHeight = savedAhead;
+            noteDurable(newest);
+        });
+    }
+
+    /** A sync may end after a later block, which an earlier sync had covered, was published. */
+    private synchronized void noteDurable(Anchor block) {
+        if (block.header().height() >= durable.header().height()) {
+            durable = block;
+        }
     }
 
     Anchor durable() {

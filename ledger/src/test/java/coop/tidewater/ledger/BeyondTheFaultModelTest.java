@@ -1,5 +1,8 @@
 package coop.tidewater.ledger;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.blocks.Receipts;
@@ -58,7 +61,7 @@ class BeyondTheFaultModelTest {
     void soDoTheTextsThatItsNodeHadInItsOwnLog() {
         MemoryStore disk = town.founded.copy();
         Ledger signer = open(disk);
-        var waiting = new ArrayDeque<CertifiedHeader>();
+        var waiting = stoppingAtTheFirstReceipt(signer);
         var posts = new ArrayList<Long>();
         for (byte height = 1; height <= 3; height++) {
             Action post = town.action(1, Operation.Publish.of(Town.COMMONS, new byte[] {height}));
@@ -68,7 +71,7 @@ class BeyondTheFaultModelTest {
             signer.begin(new BlockToReplay(block, List.of(logged))).finish();
             waiting.add(block.certified());
         }
-        signer.certify(waiting.remove(), waiting);
+        assertThatThrownBy(waiting::certifyAll).isInstanceOf(CancellationException.class);
 
         disk.losePower();
 
@@ -85,18 +88,16 @@ class BeyondTheFaultModelTest {
         List<Hash> payments = Stream.generate(() -> pay().actionId(0)).limit(5).toList();
         MemoryStore disk = town.founded.copy();
         Ledger follower = open(disk);
-        var waiting = new ArrayDeque<CertifiedHeader>();
+        var waiting = stoppingAtTheFirstReceipt(follower);
         for (Block block : ledger.blocks(1, Long.MAX_VALUE)) {
             follower.replay(block);
             waiting.add(block.certified());
         }
 
-        follower.certify(waiting.remove(), waiting);
-        assertThat(open(disk.copy()).certified().header())
+        assertThatThrownBy(waiting::certifyAll).isInstanceOf(CancellationException.class);
+        assertThat(open(disk.copyOfSynced()).certified().header())
                 .isEqualTo(ledger.certified().header());
-        while (!waiting.isEmpty()) {
-            follower.certify(waiting.remove(), waiting);
-        }
+        waiting.certifyAll();
 
         assertThat(payments).allMatch(payment -> follower.receipt(payment).isPresent());
         disk.losePower();
@@ -116,6 +117,15 @@ class BeyondTheFaultModelTest {
 
         town.pass(aheadMillis);
         assertThat(pay().block().header().timeMillis()).isEqualTo(town.nowMillis());
+    }
+
+    private static CertificateQueue stoppingAtTheFirstReceipt(Ledger follower) {
+        Consumer<Receipts> stop = receipts -> {
+            if (receipts.block().header().height() == 1) {
+                throw new CancellationException();
+            }
+        };
+        return new CertificateQueue(follower, stop, () -> {});
     }
 
     private Ledger open(MemoryStore disk) {

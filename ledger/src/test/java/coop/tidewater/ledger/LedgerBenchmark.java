@@ -312,19 +312,22 @@ final class LedgerBenchmark {
         long cpuBefore = processCpuNanos();
         long start = System.nanoTime();
         var unfinished = new ArrayDeque<Runnable>();
+        var certificates = new CertificateQueue(away, _ -> {}, () -> {});
         while (!blocks.isEmpty()) {
             BlockToReplay block = blocks.remove();
             blocks.stream().limit(OVERLAP).forEach(BlockToReplay::decodeAhead);
             BegunBlock begun = away.begin(block);
             unfinished.add(() -> {
                 begun.finish();
-                away.certify(block.certified());
+                certificates.add(block.certified());
+                certificates.certifyReady();
             });
             if (unfinished.size() > OVERLAP) {
                 unfinished.remove().run();
             }
         }
         unfinished.forEach(Runnable::run);
+        certificates.certifyAll();
         long actions = away.applied().position();
         System.out.printf(
                 "replayed %d actions, %.0f a second, in %.1f core-seconds%n",

@@ -396,8 +396,19 @@ public final class BlockMaker {
         return entries;
     }
 
+    /** An uncertified block, which must be this one. It does not wait for the roots of a later one. */
+    public Link finished(BlockHeader certified) {
+        Link link = finishedAt(certified.height());
+        requireSame(link.applied, certified);
+        return link;
+    }
+
     public Link held(long height) {
         finish();
+        return finishedAt(height);
+    }
+
+    private Link finishedAt(long height) {
         return uncertified.stream()
                 .filter(link -> link.applied.header().height() == height)
                 .findFirst()

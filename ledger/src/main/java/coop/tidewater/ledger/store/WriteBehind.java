@@ -106,6 +106,11 @@ public final class WriteBehind {
         enqueue(() -> step.accept(store));
     }
 
+    /** Calls back once the steps so far are done or have failed. */
+    public void whenEnded(Runnable callback) {
+        var _ = lastStep.thenRun(callback);
+    }
+
     /** Waits if the disk is too far behind, and throws if it has failed. */
     public void awaitRoom() {
         if (failure != null || waitingBytes.get() > MAX_WAITING_BYTES) {

@@ -1,5 +1,6 @@
 package coop.tidewater.node.runtime;
 
+import coop.tidewater.ledger.CertificateQueue;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.ledger.Ledger;
@@ -45,7 +46,7 @@ public final class Applier {
     private final ReplicaLoop loop;
     private final Consumer<Receipts> receipts;
     private final Restorer restorer;
-    private final Queue<CertifiedHeader> certificates = new ConcurrentLinkedQueue<>();
+    private final CertificateQueue certificates;
     private final AtomicLong restorations = new AtomicLong();
     private final AtomicInteger waitingBlocks = new AtomicInteger();
     private final Queue<BlockToReplay> toReplay = new ConcurrentLinkedQueue<>();
@@ -69,6 +70,7 @@ public final class Applier {
         this.loop = loop;
         this.receipts = receipts;
         this.restorer = new Restorer(ledger, loop::post);
+        this.certificates = new CertificateQueue(ledger, this::certified, () -> thread.execute(this::certifyWaiting));
         thread.execute(restorer::reportShortfall);
     }
 
@@ -109,6 +111,7 @@ public final class Applier {
         var block = new BlockToReplay(fetched, events);
         toReplay.add(block);
         unlessSkipped(() -> {
+            certifyWaiting();
             // A node that follows blocks has better uses for its cores than checking what they already settle.
             signatures.forgetBelow(block.header().epoch(), block.header().round());
             extend(() -> {
@@ -116,6 +119,7 @@ public final class Applier {
                 Optional.ofNullable(toReplay.peek()).ifPresent(BlockToReplay::decodeAhead);
                 if (block.header().isRestart()) {
                     finishLast();
+                    certificates.certifyAll();
                     logAhead.requireNothingGivenUpBy(block.header());
                 }
                 return Optional.of(ledger.begin(block));
@@ -163,13 +167,16 @@ public final class Applier {
 
     /** Clients are waiting, so these go ahead of rounds that were asked for earlier. Their own blocks are all applied. */
     private void certifyWaiting() {
-        for (CertifiedHeader certified; (certified = certificates.poll()) != null; ) {
-            receipts.accept(ledger.certify(certified, certificates));
-            signatures.forgetBelow(certified.header().nextEpoch(), floorAfter(certified.header()));
-            logAhead.certified(certified.header());
-            passOnDurability();
-            restorer.reportShortfall();
-        }
+        certificates.certifyReady();
+    }
+
+    private void certified(Receipts block) {
+        BlockHeader header = block.block().header();
+        receipts.accept(block);
+        signatures.forgetBelow(header.nextEpoch(), floorAfter(header));
+        logAhead.certified(header);
+        passOnDurability();
+        restorer.reportShortfall();
     }
 
     void restore(Anchor snapshot, List<EpochChange> changes) {
@@ -177,6 +184,7 @@ public final class Applier {
         toReplay.clear();
         thread.execute(() -> {
             finishLast();
+            certificates.certifyAll();
             changes.forEach(change ->
                     logAhead.requireNothingGivenUpBy(change.lastBlock().header()));
             restorer.restore(snapshot, changes);
