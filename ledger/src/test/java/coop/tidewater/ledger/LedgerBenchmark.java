@@ -1,29 +1,47 @@
 package coop.tidewater.ledger;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
+import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.ledger.archive.MemoryArchive;
 import coop.tidewater.ledger.blocks.History;
+import coop.tidewater.ledger.blocks.OwnCopy;
 import coop.tidewater.ledger.execution.Applied;
 import coop.tidewater.ledger.execution.BegunBlock;
 import coop.tidewater.ledger.execution.BlockToReplay;
 import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.genesis.Founding;
+import coop.tidewater.ledger.history.Contents;
+import coop.tidewater.ledger.history.PeriodCoder;
+import coop.tidewater.ledger.history.Section;
+import coop.tidewater.ledger.history.SectionWriter;
+import coop.tidewater.ledger.history.ShardPlacement;
+import coop.tidewater.ledger.rules.BlockContext;
+import coop.tidewater.ledger.rules.LedgerRules;
+import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.store.FoundingFiles;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.WriteBehind;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Post;
+import coop.tidewater.protocol.state.Ranges;
+import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.StateSummary;
 import java.io.IOException;
@@ -31,7 +49,6 @@ import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
-import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,6 +69,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -64,12 +82,14 @@ import java.util.stream.Stream;
  * LedgerBenchmark return FOLDER SECONDS_AWAY
  * LedgerBenchmark replay FOLDER
  * LedgerBenchmark open FOLDER
+ * LedgerBenchmark code FOLDER SEATS
+ * LedgerBenchmark upgrade FOLDER
  * </pre>
  *
  * A run ends without closing the ledger, so the next starts as after a crash. The mix and the skews are those of the payout in
  * workloads/peak.json; {@code -Dsteady=true} takes its everyday mix. With {@code -Duniform=true} members are drawn uniformly, which is the worst case for the tree.
  * With {@code -Dliars=99} so many more nodes each add about what their links carry to every block, by {@code -Daim=joins|junk|batches}, and {@code -Dprefetch=false} fetches no pages ahead.
- * With {@code -Doverlap=0} a replay finishes each block before it decodes the next.
+ * With {@code -Doverlap=0} a replay finishes each block before it decodes the next. {@code -Dversion=3} founds a ledger under the frozen rules.
  */
 final class LedgerBenchmark {
     private static final int RATE = Integer.getInteger("rate", 40_000);
@@ -101,7 +121,7 @@ final class LedgerBenchmark {
             Cadence.STANDARD.minBlockMillis());
 
     private static final Signature SIGNATURE = Signature.of(new byte[Signature.BYTES]);
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final Map<String, Long> CPU_NANOS = new TreeMap<>();
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -154,6 +174,10 @@ final class LedgerBenchmark {
             IntStream.range(0, 2).forEach(month -> benchmark.payEveryone(Integer.parseInt(arguments[2])));
         } else if (arguments[0].equals("return")) {
             benchmark.bringBack(folder, Integer.parseInt(arguments[2]));
+        } else if (arguments[0].equals("code")) {
+            IntStream.range(0, 3).forEach(_ -> benchmark.codeHistory(Integer.parseInt(arguments[2])));
+        } else if (arguments[0].equals("upgrade")) {
+            benchmark.upgrade();
         } else if (arguments[0].equals("run")) {
             benchmark.run(
                     Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]));
@@ -177,7 +201,9 @@ final class LedgerBenchmark {
                 random.nextBytes(body);
                 founding.addPost(random.nextInt(SPACES), random.nextInt(members), body);
             }
-            Roster roster = new Town().genesis.roster();
+            Roster roster = Town.real(Integer.getInteger("version", Version.newest()))
+                    .genesis
+                    .roster();
             Files.write(
                     folder.resolve("genesis"),
                     founding.finish("benchmark", roster, Genesis.Discipline.STANDARD)
@@ -196,12 +222,15 @@ final class LedgerBenchmark {
         Map<String, Long> threadsBefore = cpuNanosByThread();
         long positionBefore = ledger.applied().position();
         long start = System.nanoTime();
+        long garbage = -THREADS.getTotalThreadAllocatedBytes();
         Timings timings = runBlocks(blockActions, seconds, true);
+        garbage += THREADS.getTotalThreadAllocatedBytes() - timings.makingBytes;
         long positions = ledger.applied().position() - positionBefore;
         System.out.printf(
-                "%.0f positions a second; %d actions left out%n",
+                "%.0f positions a second; %d actions left out; %d bytes of garbage an action%n",
                 positions * 1e9 / (System.nanoTime() - start),
-                (long) timings.applyNanos.length * blockActions - positions);
+                (long) timings.applyNanos.length * blockActions - positions,
+                garbage / positions);
         reportThreads(threadsBefore, timings.makingNanos, (long) timings.applyNanos.length * blockActions);
         long readerNanos = THREADS.getThreadCpuTime(reader.threadId()) - readerBefore;
         long ledgerNanos = processCpuNanos() - cpuBefore - timings.makingNanos - readerNanos;
@@ -335,16 +364,55 @@ final class LedgerBenchmark {
         reportThreads(threadsBefore, 0, actions);
     }
 
-    private record Timings(long[] applyNanos, long[] certifyNanos, long makingNanos) {}
+    /** Codes all that earlier runs have left as one period, and keeps no shard. */
+    private void codeHistory(int seats) {
+        long height = ledger.certified().header().height();
+        long pages = founded.posts().count() / Post.PER_PAGE;
+        var end = new Reach(height, pages);
+        var placement = new ShardPlacement(0, Ranges.of(LongStream.range(0, seats)));
+        var target = new SectionWriter.Target(null, 0, placement, ShardPlacement.VACANT, () -> {});
+        var copy = new OwnCopy(ledger, ArchiveSource.NONE, new MemoryArchive(), () -> {});
+        long nanos = -THREADS.getCurrentThreadCpuTime();
+        long garbage = -THREADS.getCurrentThreadAllocatedBytes();
+        Contents contents = new PeriodCoder(copy, target, new Period.Span(Reach.NOTHING, end, 0, height, 0))
+                .code(Ranges.NONE)
+                .contents();
+        nanos += THREADS.getCurrentThreadCpuTime();
+        garbage += THREADS.getCurrentThreadAllocatedBytes();
+        long actions = ledger.applied().position();
+        System.out.printf(
+                "coded for %d seats: %.2f us and %d bytes of garbage an action; roots %08x%n",
+                seats,
+                nanos / 1e3 / actions,
+                garbage / actions,
+                contents.sections().stream().map(Section::roots).toList().hashCode());
+    }
+
+    /** The first block of version 4 takes this much longer. */
+    private void upgrade() {
+        BlockHeader last = ledger.applied();
+        var block =
+                new BlockContext(ledger.genesis(), ledger.committee(), last, last.timeMillis(), VersionEnds.NONE, true);
+        long cpuBefore = processCpuNanos();
+        long start = System.nanoTime();
+        new LedgerRules(ledger.books().state(), block).begin();
+        System.out.printf(
+                "the upgrade's pass took %.2f s and %.2f core-seconds%n",
+                (System.nanoTime() - start) / 1e9, (processCpuNanos() - cpuBefore) / 1e9);
+    }
+
+    private record Timings(long[] applyNanos, long[] certifyNanos, long makingNanos, long makingBytes) {}
 
     private Timings runBlocks(int blockActions, int seconds, boolean isPaced) {
         var apply = new long[seconds * RATE / blockActions];
         var certify = new long[apply.length];
         var uncertified = new ArrayDeque<Applied>();
         long making = 0;
+        long makingBytes = 0;
         long start = System.nanoTime();
         for (int block = 0; block < apply.length; block++) {
             making -= THREADS.getCurrentThreadCpuTime();
+            makingBytes -= THREADS.getCurrentThreadAllocatedBytes();
             if (block % 4 == 0) {
                 noteThreads();
             }
@@ -357,6 +425,7 @@ final class LedgerBenchmark {
                 }
             }
             making += THREADS.getCurrentThreadCpuTime();
+            makingBytes += THREADS.getCurrentThreadAllocatedBytes();
             List<CheckedEvent> events = unordered.remove();
             if (isPaced) {
                 LockSupport.parkNanos(start + 1_000_000_000L * block * blockActions / RATE - System.nanoTime());
@@ -371,7 +440,7 @@ final class LedgerBenchmark {
             certify[block] = System.nanoTime() - began - apply[block];
         }
         uncertified.forEach(applied -> ledger.certify(Town.certified(applied)));
-        return new Timings(apply, certify, making);
+        return new Timings(apply, certify, making, makingBytes);
     }
 
     /** As in a network, a quarter of the actions miss their round, so a busy account's numbers come out of order. */

@@ -1,8 +1,8 @@
 package coop.tidewater.node.runtime;
 
-import coop.tidewater.ledger.CertificateQueue;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.ledger.CertificateQueue;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.blocks.Receipts;
 import coop.tidewater.ledger.execution.Applied;
