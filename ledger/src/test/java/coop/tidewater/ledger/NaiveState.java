@@ -348,7 +348,7 @@ final class NaiveState implements Records {
         governance = changed;
     }
 
-    private record ListArray<T>(List<T> records) implements Array<T> {
+    private record ListArray<T extends StateRecord>(List<T> records) implements Array<T> {
         @Override
         public long count() {
             return records.size();

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.rules;
 
+import java.util.function.Function;
+import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Account;
@@ -66,10 +68,15 @@ public interface Records {
 
     void setGovernance(Governance changed);
 
-    interface Array<T> {
+    interface Array<T extends StateRecord> {
         long count();
 
         Optional<T> get(long number);
+
+        /** Reads a record's bytes into another type. It is for the frozen rules, under which no stall has put off a deadline. */
+        default <R> Optional<R> getAs(long number, Function<Decoder, R> decode) {
+            return get(number).map(record -> Decoder.whole(record.bytes(), decode));
+        }
 
         /** For a pass over all records, since the block remembers each that it gets. It may miss what the open block has set. */
         default T peek(long number) {

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.state;
 
+import java.util.function.Function;
+import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.RunningTime;
@@ -16,6 +18,11 @@ record AccountsInBlockTime(HotArray<Account> stored, Records state) implements R
     public Optional<Account> get(long number) {
         Optional<Account> found = stored.get(state.numbering().find(number));
         return found.isPresent() && found.get().hasDelay() ? found.map(state.runningTime()::inBlockTime) : found;
+    }
+
+    @Override
+    public <R> Optional<R> getAs(long number, Function<Decoder, R> decode) {
+        return stored.getAs(state.numbering().find(number), decode);
     }
 
     @Override

@@ -144,6 +144,11 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     }
 
     @Override
+    public <R> Optional<R> getAs(long number, Function<Decoder, R> other) {
+        return number < count ? Optional.of(open.getAs(number, other)) : Optional.empty();
+    }
+
+    @Override
     public T peek(long number) {
         return Decoder.whole(cells.get(number), decode);
     }

@@ -85,6 +85,16 @@ final class OpenRecords<T extends StateRecord> {
         return record == null ? read(place) : (T) record;
     }
 
+    <R> R getAs(long number, Function<Decoder, R> other) {
+        int place = placeOf(number);
+        Decoder in = (marks[place] & AHEAD_OF_CELL) == 0
+                ? newestBytesOf(place)
+                : new Decoder(get(number).bytes());
+        R record = other.apply(in);
+        in.finish();
+        return record;
+    }
+
     private T read(int place) {
         if (++decodedCount % MAX_DECODED == 0) {
             writeAllBack();

@@ -3,6 +3,7 @@ package coop.tidewater.migrate.v3;
 import coop.tidewater.migrate.v3.ledger.rules.Records;
 import coop.tidewater.migrate.v3.protocol.state.StateRecord;
 import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,6 +20,7 @@ final class FrozenArray<F extends StateRecord, L extends coop.tidewater.protocol
     private final Supplier<coop.tidewater.ledger.rules.Records.Array<L>> live;
     private final Function<Decoder, F> asFrozen;
     private final Function<Decoder, L> asLive;
+    private final Encoder scratch = new Encoder();
     private Map<Long, F> held = new HashMap<>();
     private Map<Long, F> changed = new LinkedHashMap<>();
 
@@ -38,8 +40,10 @@ final class FrozenArray<F extends StateRecord, L extends coop.tidewater.protocol
 
     @Override
     public Optional<F> get(long number) {
-        return Optional.ofNullable(held.get(number))
-                .or(() -> live.get().get(number).map(found -> hold(number, Twins.as(found::encode, asFrozen))));
+        F known = held.get(number);
+        return known != null
+                ? Optional.of(known)
+                : live.get().getAs(number, asFrozen).map(found -> hold(number, found));
     }
 
     @Override
@@ -67,7 +71,7 @@ final class FrozenArray<F extends StateRecord, L extends coop.tidewater.protocol
 
     void flush() {
         if (!held.isEmpty()) {
-            changed.forEach((number, record) -> live.get().set(number, Twins.as(record::encode, asLive)));
+            changed.forEach((number, record) -> live.get().set(number, Twins.as(record::encode, scratch, asLive)));
             changed = new LinkedHashMap<>();
             held = new HashMap<>();
         }

@@ -62,15 +62,14 @@ final class FrozenBlockRules implements BlockRules {
 
     @Override
     public Optional<Outcome> apply(Action action) {
-        Optional<Outcome> outcome =
-                rules().apply(Twins.frozen(action)).map(old -> Twins.as(old::encode, Outcome::decode));
+        Optional<Outcome> outcome = rules().apply(Twins.frozen(action)).map(Twins::live);
         hasPlacedAny |= outcome.isPresent();
         return outcome;
     }
 
     @Override
     public void endWave() {
-        records.flush();
+        records.flushAccounts();
     }
 
     @Override

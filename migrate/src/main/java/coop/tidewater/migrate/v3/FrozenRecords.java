@@ -50,7 +50,12 @@ final class FrozenRecords implements Records {
         arrays.forEach(FrozenArray::flush);
     }
 
-    /** The same, with the governance, which the live code reads only once the rules have ended. */
+    /** The same for the only table that the live code uses between two waves, to chain the statements' lines. */
+    void flushAccounts() {
+        arrays.get(StateTable.ACCOUNTS.number()).flush();
+    }
+
+    /** All of them, with the governance, which the live code reads only once the rules have ended. */
     void flushAll() {
         flush();
         if (changedGovernance != null) {

@@ -26,6 +26,7 @@ import coop.tidewater.migrate.v3.protocol.state.StateRecord;
 import coop.tidewater.migrate.v3.protocol.state.StateTable;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.quota.OverQuota;
 import coop.tidewater.protocol.roster.Histories;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -53,13 +54,13 @@ public final class FrozenRulebook implements Rulebook {
 
     @Override
     public boolean reads(Action action) {
-        return isReadable(action.bytes());
+        return Twins.frozenIfReadable(action).isPresent();
     }
 
     /** Whether those are the bytes of an action of versions 2 and 3. */
     public static boolean isReadable(byte[] action) {
         try {
-            var _ = coop.tidewater.migrate.v3.protocol.action.Action.of(action);
+            var _ = coop.tidewater.migrate.v3.protocol.action.Action.of(action, action, Hash.ZERO);
             return true;
         } catch (MalformedException ofALaterVersion) {
             return false;
@@ -68,11 +69,12 @@ public final class FrozenRulebook implements Rulebook {
 
     @Override
     public Standing standing(Action action, Histories histories, CertifiedRecords records) {
-        if (!reads(action)) {
+        var frozen = Twins.frozenIfReadable(action).orElse(null);
+        if (frozen == null) {
             return Standing.OPEN; // It may yet take a position, after the upgrade.
         }
         return Standing.valueOf(coop.tidewater.migrate.v3.protocol.action.Standing.of(
-                        Twins.frozen(action),
+                        frozen,
                         get(records, StateTable.ACCOUNTS, action.signer())
                                 .map(signer -> NumberedAccount.of(signer, action.number(), pagesIn(records))),
                         records.timeMillis(),
@@ -82,10 +84,10 @@ public final class FrozenRulebook implements Rulebook {
 
     @Override
     public Optional<QuotaCheck> quotas(Action live, CertifiedRecords records) {
-        if (!reads(live)) {
+        var action = Twins.frozenIfReadable(live).orElse(null);
+        if (action == null) {
             return Optional.empty();
         }
-        var action = Twins.frozen(live);
         Governance governance = certified.of(records.governance());
         return get(records, StateTable.ACCOUNTS, action.signer())
                 .map(signer -> new FrozenCheck(new Charge(
@@ -113,8 +115,7 @@ public final class FrozenRulebook implements Rulebook {
     }
 
     private static <T extends StateRecord> Optional<T> get(CertifiedRecords records, StateTable<T> table, long number) {
-        return records.get(FrozenRecords.liveTableOf(table), number)
-                .map(live -> Twins.as(live::encode, table.decoder()));
+        return records.getAs(FrozenRecords.liveTableOf(table), number, table.decoder());
     }
 
     private static LongFunction<NumberPage> pagesIn(CertifiedRecords records) {

@@ -1,9 +1,12 @@
 package coop.tidewater.migrate.v3;
 
 import coop.tidewater.migrate.v3.protocol.action.Action;
+import coop.tidewater.migrate.v3.protocol.action.Outcome;
 import coop.tidewater.migrate.v3.protocol.state.Governance;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +35,11 @@ final class Twins {
     private Twins() {}
 
     static <T> T as(Consumer<Encoder> value, Function<Decoder, T> twin) {
-        var out = new Encoder(USUAL_BYTES);
-        value.accept(out);
+        return as(value, new Encoder(USUAL_BYTES), twin);
+    }
+
+    static <T> T as(Consumer<Encoder> value, Encoder out, Function<Decoder, T> twin) {
+        value.accept(out.clear());
         var in = new Decoder(out.buffer(), 0, out.size());
         T read = twin.apply(in);
         in.finish();
@@ -41,6 +47,22 @@ final class Twins {
     }
 
     static Action frozen(coop.tidewater.protocol.action.Action live) {
-        return Action.of(live.bytes());
+        return Action.of(live.bytes(), live.bareBytes(), live.id());
+    }
+
+    /** Empty if it is of a later version. */
+    static Optional<Action> frozenIfReadable(coop.tidewater.protocol.action.Action live) {
+        try {
+            return Optional.of(frozen(live));
+        } catch (MalformedException ofALaterVersion) {
+            return Optional.empty();
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Equal outcomes may differ in their salts.
+    static coop.tidewater.protocol.action.Outcome live(Outcome old) {
+        return old == Outcome.DONE
+                ? coop.tidewater.protocol.action.Outcome.DONE
+                : as(old::encode, coop.tidewater.protocol.action.Outcome::decode);
     }
 }

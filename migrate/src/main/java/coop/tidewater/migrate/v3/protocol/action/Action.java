@@ -7,7 +7,6 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;
 
 /**
@@ -35,7 +34,7 @@ public final class Action implements Transaction {
     private final long expiryMillis;
     private final Operation operation;
 
-    private Action(byte[] bytes) {
+    private Action(byte[] bytes, byte[] bareBytes, Hash id) {
         var in = new Decoder(bytes);
         require(in.octet() == VERSION, "an action is not of version " + VERSION);
         in.skip(NETWORK_TAG_BYTES);
@@ -43,23 +42,13 @@ public final class Action implements Transaction {
         this.key = PublicKey.decode(in);
         this.number = in.varint();
         this.expiryMillis = in.varint();
-        int operationStart = in.position();
         this.operation = Operation.decode(in);
         in.skip(Signature.BYTES);
         in.finish();
         require(number <= MAX_NUMBER, "an action's number is longer than 62 bits");
         this.bytes = bytes;
-        this.bareBytes =
-                operation instanceof Operation.WithPost whole && !whole.post().isBare()
-                        ? with(whole.bare(), operationStart)
-                        : bytes;
-        this.id = Hash.of(bareBytes);
-    }
-
-    private byte[] with(Operation other, int operationStart) {
-        var out = new Encoder(operationStart + 2 * Signature.BYTES).raw(bytes, 0, operationStart);
-        other.encode(out);
-        return out.raw(bytes, bytes.length - Signature.BYTES, Signature.BYTES).toBytes();
+        this.bareBytes = bareBytes;
+        this.id = id;
     }
 
     /**
@@ -70,9 +59,9 @@ public final class Action implements Transaction {
         return (1L << 61) + (Math.min(timeMillis, 1L << 43) << 18);
     }
 
-    /** Reads an action and keeps the array. It checks the form, not the signature. */
-    public static Action of(byte[] bytes) {
-        return new Action(bytes);
+    /** Reads an action and keeps the arrays. It checks the form, not the signature. The live action has worked out the other two. */
+    public static Action of(byte[] bytes, byte[] bareBytes, Hash id) {
+        return new Action(bytes, bareBytes, id);
     }
 
     /** As a block holds it: a post without its body. Not a copy: never change it. */
