@@ -9,13 +9,13 @@ import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * Says in which blocks to look for an action. An action costs 8 bytes, appended to one of a segment's buckets: part of
@@ -32,7 +32,8 @@ public final class ReceiptIndex {
 
     private final WriteBehind disk;
     private final Table table;
-    private final Map<Integer, Encoder> openBuckets = new HashMap<>();
+    private final Encoder[] openBuckets =
+            Stream.generate(() -> new Encoder(0)).limit(BUCKETS).toArray(Encoder[]::new);
 
     /** Those of the ring that were saved since the start. */
     private final NavigableMap<Long, Long> segmentsByLastHeight = new TreeMap<>();
@@ -67,9 +68,7 @@ public final class ReceiptIndex {
     }
 
     private void add(Hash id, long height) {
-        openBuckets
-                .computeIfAbsent(bucketOf(id), bucket -> new Encoder(16))
-                .fixed64((id.second() & ~LOW_HALF) | (height & LOW_HALF));
+        openBuckets[bucketOf(id)].fixed64((id.second() & ~LOW_HALF) | (height & LOW_HALF));
     }
 
     /** Goes on with what the last checkpoint saved of the open segment. */
@@ -77,21 +76,26 @@ public final class ReceiptIndex {
         for (int bucket = 0; bucket < BUCKETS; bucket++) {
             Optional<byte[]> saved = disk.get(table, keyOf(savedSegments, bucket));
             if (saved.isPresent()) {
-                openBuckets.put(bucket, new Encoder(16).raw(saved.get()));
+                openBuckets[bucket].clear().raw(saved.get());
             }
         }
     }
 
     public synchronized Run openSegment() {
-        var segment = new TreeMap<Long, byte[]>();
-        openBuckets.forEach((bucket, entries) -> segment.put(keyOf(savedSegments, bucket), entries.toBytes()));
-        return Run.of(table, segment);
+        var segment = Run.Builder.ofExactly(
+                table, BUCKETS, Stream.of(openBuckets).mapToInt(Encoder::size).sum());
+        for (int bucket = 0; bucket < BUCKETS; bucket++) {
+            if (openBuckets[bucket].size() > 0) {
+                segment.add(keyOf(savedSegments, bucket), openBuckets[bucket].buffer(), 0, openBuckets[bucket].size());
+            }
+        }
+        return segment.build();
     }
 
     /** Ends the open segment. {@code save} must make it readable from the disk. */
     public synchronized void closeSegment(Consumer<Run> save) {
         save.accept(openSegment());
-        openBuckets.clear();
+        Arrays.setAll(openBuckets, bucket -> new Encoder(openBuckets[bucket].size() * 5 / 4));
         segmentsByLastHeight.put(newestHeight, savedSegments++);
         if (segmentsByLastHeight.size() > SEGMENTS) {
             segmentsByLastHeight.pollFirstEntry();
@@ -126,8 +130,7 @@ public final class ReceiptIndex {
         long saved;
         long newest;
         synchronized (this) {
-            Encoder entries = openBuckets.get(bucket);
-            open = entries == null ? new byte[0] : entries.toBytes();
+            open = openBuckets[bucket].toBytes();
             first = firstKeptSegment;
             saved = savedSegments;
             newest = newestHeight;

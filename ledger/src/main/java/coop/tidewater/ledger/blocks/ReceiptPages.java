@@ -12,7 +12,6 @@ import coop.tidewater.protocol.crypto.MerkleTree;
 import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.wire.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +49,8 @@ public final class ReceiptPages {
             return;
         }
         List<Hash> roots = outcomes.subtreeRoots(PAGE_LEVEL);
-        var run = new Run.Builder(Table.RECEIPT_PAGES, 1 + roots.size(), PAGE_ACTIONS * (Hash.BYTES + Long.BYTES));
+        int bytes = outcomes.size() * Short.BYTES + roots.size() * Hash.BYTES + outcomes.leafBytes();
+        var run = Run.Builder.ofExactly(Table.RECEIPT_PAGES, 1 + roots.size(), bytes);
         var marks = ByteBuffer.allocate(outcomes.size() * Short.BYTES);
         IntStream.range(0, outcomes.size()).forEach(index -> marks.putShort(markOf(outcomes.id(index))));
         run.add(firstKeyOf(height), out -> {
@@ -59,15 +59,11 @@ public final class ReceiptPages {
         });
         for (int page = 0; page < roots.size(); page++) {
             int first = page * PAGE_ACTIONS;
-            run.add(keyOf(height, page), out -> encodePage(outcomes, first, out));
+            run.add(
+                    keyOf(height, page),
+                    out -> outcomes.encodeLeaves(first, Math.min(outcomes.size(), first + PAGE_ACTIONS), out));
         }
         batch.add(run.build());
-    }
-
-    private static void encodePage(Outcomes outcomes, int first, Encoder out) {
-        for (int index = first; index < Math.min(outcomes.size(), first + PAGE_ACTIONS); index++) {
-            outcomes.outcome(index).encodeLeaf(outcomes.id(index), out);
-        }
     }
 
     /** Empty if the block is short, or too old to have kept its pages. */

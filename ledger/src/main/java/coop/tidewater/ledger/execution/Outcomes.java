@@ -7,6 +7,7 @@ import coop.tidewater.ledger.tree.Leaves;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.wire.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,15 @@ public final class Outcomes {
             outcomes.add(leaf.outcome());
         });
         return new Outcomes(leaves.build(), outcomes);
+    }
+
+    public int leafBytes() {
+        return leaves.values().length;
+    }
+
+    /** Appends the ids and outcomes from one index up to another, as they are hashed. */
+    public void encodeLeaves(int from, int to, Encoder out) {
+        out.raw(leaves.values(), leaves.start(from), leaves.start(to) - leaves.start(from));
     }
 
     public int size() {

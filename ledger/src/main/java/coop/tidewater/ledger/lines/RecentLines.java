@@ -110,9 +110,11 @@ public final class RecentLines implements LineSource {
         LineLog.groupsOf(lines).forEachRemaining(writer);
         SheetWriter.Written written = writer.finish();
         var volume = new Saved(after, last.height(), writer.sizeBytes());
-        var run = new Run.Builder(Table.LINE_SHEETS, 1 + written.sheets().size(), LineSheet.FULL_BYTES + 256);
+        byte[] directory = SheetDirectory.encode(written.entries());
+        var run = Run.Builder.ofExactly(
+                Table.LINE_SHEETS, 1 + written.sheets().size(), Math.toIntExact(directory.length + volume.bytes));
         long key = last.height() * KEYS_PER_VOLUME;
-        run.add(key, SheetDirectory.encode(written.entries()));
+        run.add(key, directory);
         written.sheets().forEach(sheet -> run.add(key + run.size(), sheet));
         toSave.accept(run.build());
         toSave.accept(Run.of(Table.LINE_VOLUMES, last.position(), volume::encode));

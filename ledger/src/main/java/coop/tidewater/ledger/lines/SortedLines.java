@@ -79,10 +79,13 @@ final class SortedLines implements Iterator<LineGroup> {
                 fetch();
             }
             Decoder in = fetched[next % FETCHED_AT_ONCE];
-            LineChain extended = LineChain.decode(in);
-            before = next == first ? extended : before;
+            if (next == first) {
+                before = LineChain.decode(in);
+            } else {
+                LineChain.skip(in);
+            }
             signed = signed.and(LineGroup.Numbers.of(in.varint() - 1));
-            encoded.raw(in.raw(in.remaining()));
+            in.copyRestTo(encoded);
         }
         return new LineGroup(numbering.numberAt(place), next - first, signed, new LinePage(before, encoded.toBytes()));
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.state;
 
+import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -42,6 +43,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private static final int MAX_DECODED_LONG_RECORDS = 2048;
     private static final int MIN_CHANGES_TO_SHARE_OUT = 1024;
     private static final int MAX_EXPECTED_CHANGES = 1 << 15;
+    private static final int MAX_SCRATCH_BYTES = 8 << 20;
 
     private static final int LATELY_DECODED = 512;
 
@@ -60,6 +62,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private @Nullable ForkJoinTask<Hash> hashing;
 
     private OpenRecords<T> open;
+    private Encoder scratch = new Encoder();
     private long count;
     private long certifiedCount;
 
@@ -113,7 +116,8 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     }
 
     private OpenRecords<T> openBlock(int expectedChanges) {
-        var next = new OpenRecords<>(decode, cells, stamps, Math.min(expectedChanges, MAX_EXPECTED_CHANGES));
+        scratch = scratch.buffer().length > MAX_SCRATCH_BYTES ? new Encoder() : scratch;
+        var next = new OpenRecords<>(decode, cells, stamps, Math.min(expectedChanges, MAX_EXPECTED_CHANGES), scratch);
         var logs = new ArrayList<>(undoLogs);
         logs.add(next.undoLog());
         undoLogs = logs;

@@ -54,12 +54,13 @@ final class OpenRecords<T extends StateRecord> {
     private long lastNumber = -1;
     private int lastPlace;
 
-    OpenRecords(Function<Decoder, T> decode, RecordCells cells, ChangeStamps stamps, int expected) {
+    /** @param scratch is its own until the block is sealed */
+    OpenRecords(Function<Decoder, T> decode, RecordCells cells, ChangeStamps stamps, int expected, Encoder scratch) {
         this.decode = decode;
         this.cells = cells;
         this.stamps = stamps;
         this.old = new OldRecords(expected, USUAL_RECORD_BYTES);
-        this.encoded = new Encoder(expected * USUAL_RECORD_BYTES);
+        this.encoded = scratch.clear();
         this.numbers = new long[expected + 1];
         this.decoded = new Object[expected + 1];
         this.marks = new byte[expected + 1];

@@ -46,8 +46,8 @@ public final class Batch {
         if (oldestFirst.size() == 1) {
             return oldestFirst.getFirst();
         }
-        // Neighbours are merged until one is left, so only keys and places move, and each value is copied once.
-        Places places = Places.of(oldestFirst, 0, oldestFirst.size());
+        // Only keys and places are sorted, so each value is copied once.
+        Places places = Places.of(oldestFirst);
         int bytes = 0;
         for (int i = 0; i < places.count; i++) {
             bytes += oldestFirst.get(places.runAt(i)).length(places.indexAt(i));
@@ -60,36 +60,68 @@ public final class Batch {
         return merged.build();
     }
 
-    /** Ascending keys, each with the newest run that has it in the high half of its place, and its index there in the low. */
-    private record Places(long[] keys, long[] places, int count) {
-        static Places of(List<Run> oldestFirst, int from, int to) {
-            if (to - from > 1) {
-                return of(oldestFirst, from, (from + to) / 2).under(of(oldestFirst, (from + to) / 2, to));
-            }
-            Run run = oldestFirst.get(from);
-            var one = new Places(new long[run.size()], new long[run.size()], run.size());
-            for (int i = 0; i < one.count; i++) {
-                one.keys[i] = run.key(i);
-                one.places[i] = (long) from << Integer.SIZE | i;
-            }
-            return one;
+    /** Stretches of ascending keys, each key with the newest run that has it in the high half of its place, and its index there in the low. */
+    private static final class Places {
+        final long[] keys;
+        final long[] places;
+        int count;
+
+        Places(int room) {
+            this.keys = new long[room];
+            this.places = new long[room];
         }
 
-        Places under(Places newer) {
-            var allKeys = new long[count + newer.count];
-            var allPlaces = new long[allKeys.length];
-            int size = 0;
-            for (int old = 0, young = 0; old < count || young < newer.count; size++) {
-                if (young == newer.count || (old < count && keys[old] < newer.keys[young])) {
-                    allKeys[size] = keys[old];
-                    allPlaces[size] = places[old++];
-                } else {
-                    old += old < count && keys[old] == newer.keys[young] ? 1 : 0;
-                    allKeys[size] = newer.keys[young];
-                    allPlaces[size] = newer.places[young++];
-                }
+        /** Neighbouring stretches are merged, to and fro between two arrays, until one is left. */
+        static Places of(List<Run> oldestFirst) {
+            int room = oldestFirst.stream().mapToInt(Run::size).sum();
+            var from = new Places(room);
+            var to = new Places(room);
+            var ends = new int[oldestFirst.size()];
+            for (int run = 0; run < ends.length; run++) {
+                from.append(oldestFirst.get(run), run);
+                ends[run] = from.count;
             }
-            return new Places(allKeys, allPlaces, size);
+            for (int stretches = ends.length; stretches > 1; stretches = Math.ceilDiv(stretches, 2)) {
+                to.count = 0;
+                for (int older = 0, start = 0; older < stretches; older += 2) {
+                    int end = ends[Math.min(older + 1, stretches - 1)];
+                    to.appendMerged(from, start, ends[older], end);
+                    ends[older / 2] = to.count;
+                    start = end;
+                }
+                Places spare = from;
+                from = to;
+                to = spare;
+            }
+            return from;
+        }
+
+        private void append(Run run, int number) {
+            for (int i = 0; i < run.size(); i++, count++) {
+                keys[count] = run.key(i);
+                places[count] = (long) number << Integer.SIZE | i;
+            }
+        }
+
+        private void appendMerged(Places from, int start, int middle, int end) {
+            int old = start;
+            int young = middle;
+            int size = count;
+            // Which comes next could not be predicted, so nothing here branches on it.
+            for (; old < middle && young < end; size++) {
+                int order = Long.compare(from.keys[old], from.keys[young]);
+                int isOld = order >>> (Integer.SIZE - 1);
+                int taken = young + ((old - young) & -isOld);
+                keys[size] = from.keys[taken];
+                places[size] = from.places[taken];
+                old += (order - 1) >>> (Integer.SIZE - 1);
+                young += 1 - isOld;
+            }
+            int rest = old < middle ? old : young;
+            int length = middle - old + end - young;
+            System.arraycopy(from.keys, rest, keys, size, length);
+            System.arraycopy(from.places, rest, places, size, length);
+            count = size + length;
         }
 
         int runAt(int i) {

@@ -109,8 +109,11 @@ public final class CellLog implements Store {
 
     private Stream<Run> append(Run changes) {
         long write = nextWrite;
-        var entries = Run.Builder.ofExactly(
-                Table.CELL_LOG, chains.length, changes.values().length + Integer.BYTES * changes.size());
+        int bytes = changes.values().length;
+        for (int i = 0; i < changes.size(); i++) {
+            bytes += Encoder.varintBytes(changes.key(i) % PIECE_RECORDS) + Encoder.varintBytes(changes.length(i));
+        }
+        var entries = Run.Builder.ofExactly(Table.CELL_LOG, chains.length, bytes);
         var listing = new Encoder();
         for (int next = 0; next < changes.size(); ) {
             int from = next;

@@ -33,7 +33,10 @@ public final class Run {
     }
 
     public static Run of(Table table, SortedMap<Long, byte[]> records) {
-        var run = new Builder(table);
+        var run = Builder.ofExactly(
+                table,
+                records.size(),
+                records.values().stream().mapToInt(value -> value.length).sum());
         records.forEach(run::add);
         return run.build();
     }
@@ -176,7 +179,10 @@ public final class Run {
 
         public Run build() {
             byte[] all = values.size() == values.buffer().length ? values.buffer() : values.toBytes();
-            return new Run(table, Arrays.copyOf(keys, size), Arrays.copyOf(ends, size), all);
+            // A full array is never written again: the next record would replace it by a longer one.
+            return size == keys.length
+                    ? new Run(table, keys, ends, all)
+                    : new Run(table, Arrays.copyOf(keys, size), Arrays.copyOf(ends, size), all);
         }
     }
 }

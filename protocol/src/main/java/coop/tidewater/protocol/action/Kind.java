@@ -3,9 +3,9 @@ package coop.tidewater.protocol.action;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all operations of one kind have in common. Each record in {@link Operation} states its own, and nothing has a default.
@@ -66,12 +66,17 @@ public record Kind(int tag, Function<Decoder, Operation> fields, Funding funding
 
     /** A class of its own, since the kinds cannot be made until this one is ready. */
     private static final class Index {
-        static final Map<Integer, Kind> BY_TAG =
-                Operation.kinds().stream().collect(Collectors.toMap(Kind::tag, kind -> kind));
+        static final @Nullable Kind[] BY_TAG = new Kind[1 << Byte.SIZE];
+
+        static {
+            Operation.kinds().stream()
+                    .collect(Collectors.toMap(Kind::tag, kind -> kind))
+                    .forEach((tag, kind) -> BY_TAG[tag] = kind);
+        }
     }
 
     static Kind withTag(int tag) {
-        Kind kind = Index.BY_TAG.get(tag);
+        Kind kind = Index.BY_TAG[tag];
         if (kind == null) {
             throw new MalformedException("there is no operation of kind " + tag);
         }

@@ -30,6 +30,11 @@ public record Hash(long first, long second, long third, long fourth) implements 
         return Sha256.ofThisThread().of(message, offset, length);
     }
 
+    /** The hash of this one's bytes, followed by those. */
+    public Hash chainedWith(byte[] message, int offset, int length) {
+        return Sha256.ofThisThread().of(this, message, offset, length);
+    }
+
     public static MessageDigest newDigest() {
         try {
             return MessageDigest.getInstance("SHA-256");

@@ -33,6 +33,16 @@ final class Sha256 {
         return of(message, offset, length);
     }
 
+    Hash of(Hash prefix, byte[] message, int offset, int length) {
+        put(0, prefix);
+        if (Hash.BYTES + length > scratch.length) {
+            digest.update(scratch, 0, Hash.BYTES);
+            return of(message, offset, length);
+        }
+        System.arraycopy(message, offset, scratch, Hash.BYTES, length);
+        return of(scratch, 0, Hash.BYTES + length);
+    }
+
     Hash of(byte prefix, Hash left, Hash right) {
         scratch[0] = prefix;
         put(1, left);

@@ -25,14 +25,16 @@ public record LineChain(long position, Hash head) {
     }
 
     LineChain then(long linePosition, byte[] lines, int start, int end) {
-        var link = new Encoder(Hash.BYTES + end - start);
-        head.encode(link);
-        return new LineChain(linePosition, Hash.of(link.raw(lines, start, end - start)));
+        return new LineChain(linePosition, head.chainedWith(lines, start, end - start));
     }
 
     public static LineChain decode(Decoder in) {
         long position = in.varint();
         return position == 0 ? EMPTY : new LineChain(position, Hash.decode(in));
+    }
+
+    public static void skip(Decoder in) {
+        in.skip(in.varint() == 0 ? 0 : Hash.BYTES);
     }
 
     public void encode(Encoder out) {

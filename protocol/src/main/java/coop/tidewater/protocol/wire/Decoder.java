@@ -116,15 +116,22 @@ public final class Decoder {
         return Arrays.copyOfRange(input, start, start + length);
     }
 
+    /** Appends all that is left. */
+    public void copyRestTo(Encoder out) {
+        out.raw(input, position, remaining());
+        position = end;
+    }
+
     public byte[] bytes(int maxBytes) {
         return raw(varint(maxBytes));
     }
 
     public String text(int maxBytes) {
-        byte[] bytes = bytes(maxBytes);
-        if (bytes.length == 0) {
+        int length = varint(maxBytes);
+        if (length == 0) {
             return "";
         }
+        byte[] bytes = raw(length);
         var text = new String(bytes, StandardCharsets.UTF_8);
         require(Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8)), "a text is not UTF-8");
         return text;
@@ -155,6 +162,13 @@ public final class Decoder {
     public int commonSuffix(Decoder other) {
         int most = Math.min(remaining(), other.remaining());
         int alike = 0;
+        for (; alike + Long.BYTES <= most; alike += Long.BYTES) {
+            long differing = (long) Encoder.BIG_ENDIAN_LONG.get(input, end - alike - Long.BYTES)
+                    ^ (long) Encoder.BIG_ENDIAN_LONG.get(other.input, other.end - alike - Long.BYTES);
+            if (differing != 0) {
+                return alike + Long.numberOfTrailingZeros(differing) / Byte.SIZE;
+            }
+        }
         while (alike < most && input[end - 1 - alike] == other.input[other.end - 1 - alike]) {
             alike++;
         }
