@@ -1,7 +1,5 @@
 package coop.tidewater.ledger.rules;
 
-import java.util.function.Function;
-import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Account;
@@ -17,9 +15,13 @@ import coop.tidewater.protocol.state.RunningTime;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateTable;
+import coop.tidewater.protocol.wire.Decoder;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 
 /** The state as the rules see it: plain arrays of records, with no trees, layers or disks. */
 public interface Records {
@@ -81,6 +83,17 @@ public interface Records {
         /** For a pass over all records, since the block remembers each that it gets. It may miss what the open block has set. */
         default T peek(long number) {
             return get(number).orElseThrow();
+        }
+
+        /**
+         * The numbers of the records whose bytes pass a test, ascending. Like {@link #peek}, it may miss what the open block has set.
+         *
+         * @param isWanted is called on many threads
+         */
+        default long[] select(Predicate<byte[]> isWanted) {
+            return LongStream.range(0, count())
+                    .filter(number -> isWanted.test(peek(number).bytes()))
+                    .toArray();
         }
 
         void set(long number, T record);

@@ -1,11 +1,13 @@
 package coop.tidewater.ledger.state;
 
-import java.util.function.Function;
-import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.RunningTime;
+import coop.tidewater.protocol.wire.Decoder;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** The accounts as the rules see them, by their numbers. Their cells have each delay in {@link RunningTime}. */
 record AccountsInBlockTime(HotArray<Account> stored, Records state) implements Records.Array<Account> {
@@ -23,6 +25,14 @@ record AccountsInBlockTime(HotArray<Account> stored, Records state) implements R
     @Override
     public <R> Optional<R> getAs(long number, Function<Decoder, R> decode) {
         return stored.getAs(state.numbering().find(number), decode);
+    }
+
+    /** The bytes have any deadline in running time. */
+    @Override
+    public long[] select(Predicate<byte[]> isWanted) {
+        return LongStream.of(stored.select(isWanted))
+                .map(state.numbering()::numberAt)
+                .toArray();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package coop.tidewater.ledger.state;
 
-import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
@@ -15,6 +14,7 @@ import coop.tidewater.protocol.state.StateRecord;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +151,14 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     @Override
     public <R> Optional<R> getAs(long number, Function<Decoder, R> other) {
         return number < count ? Optional.of(open.getAs(number, other)) : Optional.empty();
+    }
+
+    @Override
+    public long[] select(Predicate<byte[]> isWanted) {
+        return LongStream.range(0, Math.min(count, cells.size()))
+                .parallel()
+                .filter(number -> isWanted.test(cells.get(number)))
+                .toArray();
     }
 
     @Override

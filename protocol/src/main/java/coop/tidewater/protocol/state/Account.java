@@ -169,6 +169,19 @@ public record Account(
         return (in.varint(ALL_FLAGS) & HAS_TREE) != 0;
     }
 
+    /** Whether an encoded account has one key, no invitation, and no flag but that of its tree. It reads no more than it must. */
+    public static boolean isPlain(Decoder in) {
+        in.skip(PublicKey.BYTES);
+        in.varint();
+        Salt.decode(in);
+        if ((in.varint(ALL_FLAGS) & ~HAS_TREE) != 0) {
+            return false;
+        }
+        in.varint();
+        UsedNumbers.decode(in);
+        return !Roles.decode(in, false).mayHaveInvitations();
+    }
+
     public Optional<Access> extended() {
         return extras.extended;
     }

@@ -120,6 +120,11 @@ public final class Roles {
         return hosts.size();
     }
 
+    /** Here or in the tree. */
+    public boolean mayHaveInvitations() {
+        return hasMore || invitationCount() > 0;
+    }
+
     public int invitationCountFrom(long host) {
         return Collections.frequency(hosts.values(), host);
     }

@@ -45,16 +45,29 @@ public final class DebtsOfVersion3 {
         this.hasForgottenRefunds = Claim.dayAt(lastMillisOfVersion2) - firstDay > Claim.KEPT_DAYS;
     }
 
+    /** Any thread may ask. */
+    public boolean mayConvert(Account account) {
+        return hasSeveralMandates(account) || account.hasDelay() || mayHaveLostRefunds(account);
+    }
+
+    private static boolean hasSeveralMandates(Account account) {
+        return account.extended().filter(access -> access.mandates().size() > 1).isPresent();
+    }
+
+    private boolean mayHaveLostRefunds(Account account) {
+        return hasForgottenRefunds && account.isCreditor();
+    }
+
     /** @param account as the older version left it */
     public void convert(long number, Account account) {
-        if (account.extended().filter(access -> access.mandates().size() > 1).isPresent()) {
-            convertRents(number, account.extended().get());
+        if (hasSeveralMandates(account)) {
+            convertRents(number, account.extended().orElseThrow());
         }
         if (account.hasDelay()) {
             Access access = accounts.get(number).orElseThrow().extended().orElseThrow();
             new AccessLists(trees, claims).updateStops(number, Access.of(account.key()), access);
         }
-        if (hasForgottenRefunds && account.isCreditor()) {
+        if (mayHaveLostRefunds(account)) {
             Stream.of(Sorts.CLAIMS, Sorts.SETTLED)
                     .flatMap(sort -> all(trees.of(sort, number)).stream())
                     .filter(claim -> claim.getKey().slot() == ClaimKey.INVOICE

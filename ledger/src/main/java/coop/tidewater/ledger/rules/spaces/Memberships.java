@@ -99,7 +99,7 @@ public final class Memberships {
 
     /** Before version 4 only the guest's account had them. It opens a tree only for a guest, or for a member of many spaces. */
     public void listOldInvitations(long guest, Roles inRecord) {
-        if (inRecord.invitationCount() == 0 && !inRecord.hasMore()) {
+        if (!inRecord.mayHaveInvitations()) {
             return;
         }
         inRecord.and(treesRoles(guest)).bySpace().forEach((space, role) -> {
