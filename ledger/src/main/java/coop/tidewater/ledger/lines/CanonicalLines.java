@@ -49,9 +49,9 @@ public final class CanonicalLines {
         }
         open = open == null ? group : open.followedBy(group);
         while (open != null && open.page().lines().length >= LineGroup.FULL_BYTES) {
-            long position = open.positionAtByte(LineGroup.FULL_BYTES);
-            out.accept(open.through(position).orElseThrow());
-            open = open.above(position).orElse(null);
+            LineGroup.Halves halves = open.splitAtByte(LineGroup.FULL_BYTES);
+            out.accept(halves.lower());
+            open = halves.upper().orElse(null);
         }
     }
 }

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.lines;
 
+import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
@@ -67,13 +68,24 @@ public record LineGroup(long account, int count, Numbers signed, LinePage page) 
                 lower.walk(_ -> {}), Arrays.copyOfRange(page.lines(), lower.lines().length, page.lines().length)));
     }
 
-    /** The position of the line with which it has so many bytes. */
-    long positionAtByte(int bytes) {
-        long position = after();
-        for (var in = new Decoder(page.lines()); in.position() < bytes; ) {
-            position = StatementLine.decode(in, position).position();
+    /** The lines up to the one with which it has so many bytes, and any others. */
+    record Halves(LineGroup lower, Optional<LineGroup> upper) {}
+
+    Halves splitAtByte(int bytes) {
+        byte[] all = page.lines();
+        var in = new Decoder(all);
+        LineChain chain = page.before();
+        Numbers numbers = Numbers.NONE;
+        int lines = 0;
+        for (; in.position() < bytes; lines++) {
+            int start = in.position();
+            StatementLine line = StatementLine.decode(in, chain.position());
+            chain = chain.then(line.position(), all, start, in.position());
+            numbers = numbers.and(Numbers.of(line.number()));
         }
-        return position;
+        return new Halves(
+                new LineGroup(account, lines, numbers, new LinePage(page.before(), Arrays.copyOf(all, in.position()))),
+                with(new LinePage(chain, in.raw(in.remaining()))));
     }
 
     private Optional<LineGroup> with(LinePage part) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A systematic Reed-Solomon code for one row of cells: any {@code dataShards} of them give all.
@@ -20,12 +21,18 @@ final class ErasureCode {
     /** One step of a transform, on a run of {@code 2 * half} points. */
     private record Butterfly(int start, int half, Symbols.Factor twiddle) {}
 
+    private static final byte[] ZEROS = new byte[Cell.BYTES];
+
     private final int dataShards;
     private final int shards;
     private final int transformSize;
 
     /** From coefficients to values, for each run of {@code transformSize} points that has been needed. */
     private final Map<Integer, List<Butterfly>> transforms = new HashMap<>();
+
+    // Row after row is transformed in these, which so stay in the processor's cache.
+    private Symbols[] coefficients = {};
+    private Symbols[] values = {};
 
     ErasureCode(int dataShards, int shards) {
         this.dataShards = dataShards;
@@ -35,38 +42,41 @@ final class ErasureCode {
 
     /** The data cells, followed by their parity. */
     List<byte[]> encode(List<byte[]> data) {
-        Symbols[] coefficients = coefficientsOf(data);
+        if (coefficients.length == 0) {
+            coefficients = Stream.generate(Symbols::new).limit(transformSize).toArray(Symbols[]::new);
+            values = Stream.generate(Symbols::new).limit(transformSize).toArray(Symbols[]::new);
+        }
+        interpolate(data);
         var row = new ArrayList<>(data);
         while (row.size() < shards) {
-            Arrays.stream(valuesFrom(pointOf(row.size()), coefficients))
-                    .limit(shards - row.size())
-                    .map(Symbols::bytes)
-                    .forEach(row::add);
+            evaluateFrom(pointOf(row.size()));
+            Arrays.stream(values).limit(shards - row.size()).map(Symbols::bytes).forEach(row::add);
         }
         return row;
     }
 
-    private Symbols[] coefficientsOf(List<byte[]> data) {
-        var work = new Symbols[transformSize];
-        Arrays.setAll(work, point -> point < dataShards ? Symbols.of(data.get(point)) : new Symbols());
+    private void interpolate(List<byte[]> data) {
+        for (int point = 0; point < transformSize; point++) {
+            coefficients[point].set(point < dataShards ? data.get(point) : ZEROS);
+        }
         for (Butterfly step : transformAt(0).reversed()) {
             for (int low = step.start; low < step.start + step.half; low++) {
-                work[low + step.half].add(work[low]);
-                work[low].addProduct(work[low + step.half], step.twiddle);
+                coefficients[low + step.half].add(coefficients[low]);
+                coefficients[low].addProduct(coefficients[low + step.half], step.twiddle);
             }
         }
-        return work;
     }
 
-    private Symbols[] valuesFrom(int firstPoint, Symbols[] coefficients) {
-        Symbols[] work = Arrays.stream(coefficients).map(Symbols::copy).toArray(Symbols[]::new);
+    private void evaluateFrom(int firstPoint) {
+        for (int point = 0; point < transformSize; point++) {
+            values[point].set(coefficients[point]);
+        }
         for (Butterfly step : transformAt(firstPoint)) {
             for (int low = step.start; low < step.start + step.half; low++) {
-                work[low].addProduct(work[low + step.half], step.twiddle);
-                work[low + step.half].add(work[low]);
+                values[low].addProduct(values[low + step.half], step.twiddle);
+                values[low + step.half].add(values[low]);
             }
         }
-        return work;
     }
 
     /** It leaves out the steps that lead only to points beyond the last shard's. */

@@ -39,11 +39,15 @@ final class Symbols {
 
     static Symbols of(byte[] cell) {
         var symbols = new Symbols();
+        symbols.set(cell);
+        return symbols;
+    }
+
+    void set(byte[] cell) {
         LongBuffer words = wordsOf(cell);
-        for (long[] plane : symbols.planes) {
+        for (long[] plane : planes) {
             words.get(plane);
         }
-        return symbols;
     }
 
     byte[] bytes() {
@@ -60,10 +64,10 @@ final class Symbols {
         return ByteBuffer.wrap(cell).order(ByteOrder.nativeOrder()).asLongBuffer();
     }
 
-    Symbols copy() {
-        var copy = new Symbols();
-        copy.add(this);
-        return copy;
+    void set(Symbols other) {
+        for (int bit = 0; bit < GaloisField.BITS; bit++) {
+            System.arraycopy(other.planes[bit], 0, planes[bit], 0, PLANE_WORDS);
+        }
     }
 
     void add(Symbols other) {

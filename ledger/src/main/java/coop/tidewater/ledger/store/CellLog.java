@@ -288,6 +288,11 @@ public final class CellLog implements Store {
     }
 
     @Override
+    public Run getAll(Table table, long firstKey, long endKey) {
+        return table == LOGGED ? Store.super.getAll(table, firstKey, endKey) : store.getAll(table, firstKey, endKey);
+    }
+
+    @Override
     public OptionalLong firstKeyFrom(Table table, long key) {
         if (table != LOGGED) {
             return store.firstKeyFrom(table, key);

@@ -7,10 +7,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** The disk, as a ledger sees it. One thread writes; any may read. Failures are {@link StoreException}s. */
 public interface Store extends AutoCloseable {
     Optional<byte[]> get(Table table, long key);
+
+    /** Those of a few neighbouring keys that it has. */
+    default Run getAll(Table table, long firstKey, long endKey) {
+        var found = new Run.Builder(table);
+        LongStream.range(firstKey, endKey).forEach(key -> get(table, key).ifPresent(value -> found.add(key, value)));
+        return found.build();
+    }
 
     /** The lowest key from that one on that has a record. */
     OptionalLong firstKeyFrom(Table table, long key);

@@ -56,6 +56,11 @@ public final class WriteBehind {
         return store.firstKeyFrom(table, key);
     }
 
+    /** Likewise, and far quicker than one by one. */
+    public Run writtenBetween(Table table, long firstKey, long endKey) {
+        return store.getAll(table, firstKey, endKey);
+    }
+
     /** Never waits for the executor. The batch must not change from here on. */
     public void submit(Batch batch) {
         gather(batch);

@@ -24,7 +24,8 @@ public record LineChain(long position, Hash head) {
         return then(line.position(), lines.buffer(), start, lines.size());
     }
 
-    LineChain then(long linePosition, byte[] lines, int start, int end) {
+    /** The same for a line that is encoded there already. */
+    public LineChain then(long linePosition, byte[] lines, int start, int end) {
         return new LineChain(linePosition, head.chainedWith(lines, start, end - start));
     }
 
