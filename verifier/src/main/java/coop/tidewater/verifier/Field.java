@@ -27,15 +27,15 @@ abstract class Field {
     static final int PADDING = 6;
 
     /** G1 puts so large an array at a region's start, and leaves it there. Vectors that straddle cache lines cost an eighth more. */
-    private static final int ALIGNED_WORDS = (1 << 19) - 8;
+    static final int ALIGNED_WORDS = (1 << 19) - 8;
 
     /** So many more may be that large, which keeps them to a 64th of the heap however many threads there are. */
     private static final AtomicLong ALIGNED_LEFT =
             new AtomicLong(Runtime.getRuntime().maxMemory() / 64 / Long.BYTES / ALIGNED_WORDS);
 
-    /** For the registers and a shelf, whose last word may be read as a vector's first. One without a shelf is only for a trial. */
+    /** For the registers and a shelf, whose last word may be read as a vector's first. */
     static int lengthFor(int places, int limbs) {
-        boolean isAligned = places > 0 && ALIGNED_LEFT.getAndDecrement() > 0;
+        boolean isAligned = ALIGNED_LEFT.getAndDecrement() > 0;
         return Math.max(isAligned ? ALIGNED_WORDS : 0, PADDING + (REGISTERS * LANES + places) * limbs + LANES);
     }
 

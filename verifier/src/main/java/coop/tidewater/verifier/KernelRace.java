@@ -1,14 +1,19 @@
 package coop.tidewater.verifier;
 
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
-/** Finds the quickest {@link Arithmetic} by its product alone. The JIT then compiles all the rest for the winner only. */
+/**
+ * Finds the quickest {@link Arithmetic} by its product alone. The JIT then compiles all the rest for the winner only. One method calls
+ * both kernels directly, so that what the JIT has yet to do around them slows both alike.
+ */
 final class KernelRace {
     private static final int PRODUCTS = 256;
     private static final int REGISTERS = 4;
+    private static final int REGISTER_WORDS = DoubleField.LIMBS * Field.LANES;
 
     /** A compiled product takes a tenth of this or less, and any other several times as long. */
     private static final long COMPILED_NANOS = 1000;
@@ -16,49 +21,58 @@ final class KernelRace {
     /** About as many as bring a method to the JIT's attention. After those, more would only take its core. */
     private static final int LAPS_WITHOUT_PAUSE = 24;
 
-    private static final int COMPILED_LAPS = 200;
-    private static final int MAX_COLD_LAPS = 300;
-    private static final Duration PAUSE = Duration.ofMillis(10);
+    /** With pauses, since for its first milliseconds a compiled kernel is sometimes reached three times as slowly. */
+    private static final int COMPILED_LAPS = 600, LAPS_BETWEEN_PAUSES = 150;
 
-    private final Arithmetic arithmetic;
-    private final Field field;
-    private long leastNanos = Long.MAX_VALUE;
+    /** Half a minute, since a starting node's JIT is busy. */
+    private static final int MAX_COLD_LAPS = 1000;
 
-    private KernelRace(Arithmetic arithmetic) {
-        this.arithmetic = arithmetic;
-        this.field = arithmetic.newField(0);
-        for (int register = 0; register < REGISTERS; register++) {
-            field.setAll(register, BigInteger.TEN);
-        }
-    }
+    /** The JIT forgets a method that has not been called for 50 ms. */
+    private static final Duration PAUSE = Duration.ofMillis(30);
+
+    // Zeros take as long as any numbers.
+    private final long[] longs = new long[Field.ALIGNED_WORDS];
+    private final double[] doubles = new double[Field.ALIGNED_WORDS];
+
+    private final Map<Arithmetic, Long> leastNanos = new EnumMap<>(Arithmetic.class);
+
+    private KernelRace() {}
 
     static Arithmetic among(List<Arithmetic> kinds) throws InterruptedException {
-        if (kinds.size() == 1) {
-            return kinds.getFirst();
-        }
-        List<KernelRace> runners = kinds.stream().map(KernelRace::new).toList();
-        for (int lap = 0; lap < MAX_COLD_LAPS && runners.stream().anyMatch(KernelRace::isCold); lap++) {
-            runners.stream().filter(KernelRace::isCold).forEach(KernelRace::runLap);
+        return kinds.size() == 1 ? kinds.getFirst() : new KernelRace().run(kinds);
+    }
+
+    private Arithmetic run(List<Arithmetic> kinds) throws InterruptedException {
+        for (int lap = 0; lap < MAX_COLD_LAPS && kinds.stream().anyMatch(this::isCold); lap++) {
             Thread.sleep(lap < LAPS_WITHOUT_PAUSE ? Duration.ZERO : PAUSE);
+            kinds.stream().filter(this::isCold).forEach(this::runLap);
         }
         for (int lap = 0; lap < COMPILED_LAPS; lap++) {
-            runners.stream().filter(runner -> !runner.isCold()).forEach(KernelRace::runLap);
+            if (lap > 0 && lap % LAPS_BETWEEN_PAUSES == 0) {
+                Thread.sleep(PAUSE);
+            }
+            kinds.stream().filter(kind -> !isCold(kind)).forEach(this::runLap);
         }
-        return runners.stream()
-                .min(Comparator.comparingLong(runner -> runner.leastNanos))
-                .orElseThrow()
-                .arithmetic;
+        return kinds.stream().min(Comparator.comparingLong(this::leastNanosOf)).orElseThrow();
     }
 
-    private boolean isCold() {
-        return leastNanos > PRODUCTS * COMPILED_NANOS;
+    private long leastNanosOf(Arithmetic kind) {
+        return leastNanos.getOrDefault(kind, Long.MAX_VALUE);
     }
 
-    private void runLap() {
+    private boolean isCold(Arithmetic kind) {
+        return leastNanosOf(kind) > PRODUCTS * COMPILED_NANOS;
+    }
+
+    private void runLap(Arithmetic kind) {
         long startNanos = System.nanoTime();
         for (int product = 0; product < PRODUCTS; product++) {
-            field.multiply(product % REGISTERS, product % REGISTERS, product % REGISTERS);
+            int at = Field.PADDING + product % REGISTERS * REGISTER_WORDS;
+            switch (kind) {
+                case LONGS -> LongKernels.multiply(longs, at, at, at);
+                case DOUBLES -> DoubleKernels.multiply(doubles, at, at, at);
+            }
         }
-        leastNanos = Math.min(leastNanos, System.nanoTime() - startNanos);
+        leastNanos.merge(kind, System.nanoTime() - startNanos, Math::min);
     }
 }
