@@ -76,7 +76,7 @@ class SignaturePoolTest {
     void eventsShareABatchAndAForgeryInItCountsAgainstItsOwnEventOnly() {
         var sizes = new ArrayList<Integer>();
         var batching = new SignaturePool(
-                new ActionVerifier(NETWORK, new WatchedVerifier(4, sizes), new GoodActions(1)),
+                new ActionVerifier(NETWORK, new WatchedVerifier(2, sizes), new GoodActions(1)),
                 spotChecker,
                 turns::add,
                 turns::add,
@@ -87,7 +87,7 @@ class SignaturePoolTest {
 
         takeAllTurns();
 
-        assertThat(sizes).containsExactly(16, 9);
+        assertThat(sizes).containsExactly(14, 11);
         assertThat(vouchedFor).containsExactly(events.getFirst(), events.getLast());
         assertThat(batching.finish(events, COMMITTEE))
                 .map(checked -> checked.actions().size())

@@ -35,7 +35,7 @@ class BatchVerifierTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 3, 4, 8, 10, 13, 40, 512, 513, 1030})
+    @ValueSource(ints = {0, 1, 3, 4, 8, 10, 13, 40, 129, 1024, 1025})
     void everyWayGivesTheLibrarysVerdicts(int count) {
         var unit = new VectorUnit();
         var second = new VectorUnit();

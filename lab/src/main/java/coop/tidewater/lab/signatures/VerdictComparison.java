@@ -39,7 +39,7 @@ final class VerdictComparison {
      */
     Map<Kind, Long> run(long count) {
         for (long done = 0; done < count; ) {
-            int largest = Equations.MAX_TOGETHER >> random.nextInt(7);
+            int largest = Equations.MAX_TOGETHER >> random.nextInt(8);
             done += compareBatch(Math.min(largest, 1 + random.nextInt(largest + largest / 8)));
         }
         return counts;

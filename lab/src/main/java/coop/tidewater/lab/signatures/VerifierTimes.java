@@ -1,11 +1,18 @@
 package coop.tidewater.lab.signatures;
 
+import coop.tidewater.protocol.crypto.Bls;
+import coop.tidewater.protocol.crypto.BlsPublicKey;
+import coop.tidewater.protocol.crypto.BlsSecretKey;
+import coop.tidewater.protocol.crypto.BlsShare;
+import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SignedMessage;
 import coop.tidewater.verifier.BatchVerifier;
 import coop.tidewater.verifier.VectorUnit;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,11 +22,13 @@ import java.util.stream.Stream;
 
 /** Times the verifier as a node uses it, in turn with the library. */
 final class VerifierTimes {
-    private static final int[] BATCH_SIZES = {1, 2, 4, 8, 16, 32, 64, 128, 384, 512};
+    private static final int[] BATCH_SIZES = {1, 2, 4, 8, 16, 32, 64, 128, 384, 768};
     private static final int PER_PASS = 1536;
     private static final int SEATS = 300;
     private static final int PASSES = 5;
 
+    private static final int BLS_PASSES = 201;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final String ROW = "%5s" + " %16s".repeat(5) + "%n";
 
     private VerifierTimes() {}
@@ -51,6 +60,32 @@ final class VerifierTimes {
                     time(ofSeats, bySeats, size));
             out.flush();
         }
+        printBls(out);
+    }
+
+    private static void printBls(PrintWriter out) {
+        List<BlsSecretKey> signers =
+                Stream.generate(BlsSecretKey::generate).limit(2 * SEATS / 3 + 1).toList();
+        List<BlsPublicKey> keys = signers.stream().map(BlsSecretKey::publicKey).toList();
+        List<BlsShare> shares =
+                signers.stream().map(signer -> signer.signShare(Hash.ZERO)).toList();
+        for (int count : List.of(1, signers.size())) {
+            BlsSignature sum = Bls.aggregateShares(shares.subList(0, count)).orElseThrow();
+            var nanos = new long[BLS_PASSES];
+            for (int pass = 0; pass < BLS_PASSES; pass++) {
+                long startNanos = threadNanos();
+                if (!Bls.verifies(keys.subList(0, count), Hash.ZERO, sum)) {
+                    throw new IllegalStateException("a good BLS signature was refused");
+                }
+                nanos[pass] = threadNanos() - startNanos;
+            }
+            Arrays.sort(nanos);
+            out.printf("A BLS signature by %d: %d%n", count, nanos[BLS_PASSES / 2] / 1000);
+        }
+    }
+
+    private static long threadNanos() {
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     private static List<SignedMessage> forged(List<SignedMessage> good, int oneIn) {
@@ -68,12 +103,11 @@ final class VerifierTimes {
         var micros = new double[verifiers.size()][PASSES];
         for (int pass = 0; pass < PASSES; pass++) {
             for (int which = 0; which < verifiers.size(); which++) {
-                long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+                long startNanos = threadNanos();
                 for (int first = 0; first < all.size(); first += size) {
                     verifiers.get(which).verify(all.subList(first, first + size));
                 }
-                micros[which][pass] =
-                        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e3 / all.size();
+                micros[which][pass] = (threadNanos() - startNanos) / 1e3 / all.size();
             }
         }
         Arrays.stream(micros).forEach(Arrays::sort);

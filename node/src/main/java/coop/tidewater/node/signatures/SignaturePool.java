@@ -42,6 +42,9 @@ public final class SignaturePool {
     /** A batch has a fixed cost of some thirty signatures, and its vouch waits for an event anyway. So it gathers for so many turns. */
     private static final int TURNS_PER_BATCH = 3;
 
+    /** At the peak so many come within those turns, and a third more would save only 1%. */
+    private static final int GOOD_SIZES_PER_BATCH = 6;
+
     /** Decoded, a payload takes four times its bytes. Beyond so many, as in an election that stays open, only verdicts are kept. */
     public static final int DECODED_PAYLOAD_BYTES = 64 << 20;
 
@@ -162,7 +165,7 @@ public final class SignaturePool {
     }
 
     private int fullBatch() {
-        return verifier.goodBatchSize() == 1 ? 1 : TURNS_PER_BATCH * verifier.goodBatchSize();
+        return verifier.goodBatchSize() == 1 ? 1 : GOOD_SIZES_PER_BATCH * verifier.goodBatchSize();
     }
 
     /** While there is less than a batch to do, one thread is enough. */
