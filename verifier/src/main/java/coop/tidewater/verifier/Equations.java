@@ -42,7 +42,7 @@ public final class Equations {
 
     private final Curve curve;
     private final Points points;
-    private final Terms terms = new Terms();
+    private final Coefficients coefficients = new Coefficients();
     private final BucketSum sum;
     private final LaneSums ofAnyKeys;
     private final LaneSums ofKnownKeys;
@@ -104,7 +104,7 @@ public final class Equations {
         }
         var encoded = new ArrayList<FixedBytes>(2 * batch.size());
         batch.forEach(signed -> encoded.add(signed.signature()));
-        terms.drawWeights(batch.size());
+        coefficients.drawWeights(batch.size());
         sum.begin(batch.size());
         keyNumbers.clear();
         Arrays.fill(baseSum, 0);
@@ -113,14 +113,14 @@ public final class Equations {
             if (!signed.isWellFormed()) {
                 return false;
             }
-            terms.read(signed);
-            terms.weigh(index, sumFor(signed.key(), encoded), baseSum);
-            sum.addHalf(points.placeOf(index), terms.weight);
+            coefficients.read(signed);
+            coefficients.weigh(index, sumFor(signed.key(), encoded), baseSum);
+            sum.addHalf(points.placeOf(index), coefficients.weight);
         }
         for (int key = 0; key < keyNumbers.size(); key++) {
-            sum.addFull(points.placeOf(batch.size() + key), Terms.reduced(keySums[key]));
+            sum.addFull(points.placeOf(batch.size() + key), Coefficients.reduced(keySums[key]));
         }
-        sum.addFull(MINUS_BASE, Terms.reduced(baseSum));
+        sum.addFull(MINUS_BASE, Coefficients.reduced(baseSum));
         return shelveAll(encoded) && sum.isSmall();
     }
 
@@ -192,21 +192,21 @@ public final class Equations {
         for (int row = 0; row < rows; row++) {
             unsound |= shelveRow(partOf(dealt, row * LANES, LANES), row);
         }
-        terms.drawWeights(dealt.size());
+        coefficients.drawWeights(dealt.size());
         ofAnyKeys.begin(rows);
         for (int lane = 0; lane < Math.min(LANES, dealt.size()); lane++) {
-            terms.read(dealt.get(lane));
-            ofAnyKeys.setKey(0, lane, keyOf(0) + lane, terms.challenge);
+            coefficients.read(dealt.get(lane));
+            ofAnyKeys.setKey(0, lane, keyOf(0) + lane, coefficients.challenge);
             Arrays.fill(baseSum, 0);
-            System.arraycopy(terms.response, 0, baseSum, 0, Scalars.LIMBS);
+            System.arraycopy(coefficients.response, 0, baseSum, 0, Scalars.LIMBS);
             for (int row = 1, index = LANES + lane; index < dealt.size(); row++, index += LANES) {
                 Arrays.fill(keySums[0], 0);
-                terms.read(dealt.get(index));
-                terms.weigh(index, keySums[0], baseSum);
-                ofAnyKeys.setKey(row, lane, keyOf(row) + lane, Terms.reduced(keySums[0]));
-                ofAnyKeys.setCommitment(row, lane, commitmentOf(row) + lane, terms.weight);
+                coefficients.read(dealt.get(index));
+                coefficients.weigh(index, keySums[0], baseSum);
+                ofAnyKeys.setKey(row, lane, keyOf(row) + lane, Coefficients.reduced(keySums[0]));
+                ofAnyKeys.setCommitment(row, lane, commitmentOf(row) + lane, coefficients.weight);
             }
-            ofAnyKeys.setBase(lane, Terms.reduced(baseSum));
+            ofAnyKeys.setBase(lane, Coefficients.reduced(baseSum));
         }
         ofAnyKeys.sum(LANES);
         return holdingLanes() & ~unsound;
@@ -243,10 +243,10 @@ public final class Equations {
         int onCurve = points.shelve(commitments, commitmentOf(0));
         ofKnownKeys.begin(1);
         for (int lane = 0; lane < row.size(); lane++) {
-            terms.read(row.get(lane));
+            coefficients.read(row.get(lane));
             int key = Objects.requireNonNull(knownKeys.get(row.get(lane).key()));
-            ofKnownKeys.setKey(0, lane, key, terms.challenge);
-            ofKnownKeys.setBase(lane, terms.response);
+            ofKnownKeys.setKey(0, lane, key, coefficients.challenge);
+            ofKnownKeys.setBase(lane, coefficients.response);
         }
         ofKnownKeys.sum(row.size());
         return holdingLanes() & wellFormed(row) & onCurve;

@@ -6,7 +6,7 @@
  * VectorUnit, SelfTest  whether this process's vectors are right and quick, and their CheckPrices
  * KernelRace            which Arithmetic is the quickest here
  * Equations             one equation for a whole batch, or a sum or one equation in each lane
- * Points, Terms         their points and their scalars
+ * Points, Coefficients  their points and their scalars
  * BucketSum, LaneSums   the sums of points: one of many, or a few in each lane
  * Curve                 one point in each lane
  * Field, Scalars        numbers modulo the prime, on generated kernels; and modulo the group's order

@@ -9,7 +9,7 @@ import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /** The scalars of one signature's equation at a time, and the secret weight with which it joins others in a sum. */
-final class Terms {
+final class Coefficients {
     private static final int ELEMENT_BYTES = 32, ELEMENT_WORDS = 4, WEIGHT_BYTES = 16;
 
     /** The highest limb of a sum of weighted scalars. */
@@ -29,7 +29,7 @@ final class Terms {
     private final long[] words = new long[2 * ELEMENT_WORDS + 1];
     private byte[] weights = {};
 
-    Terms() {
+    Coefficients() {
         var secret = new byte[32];
         new SecureRandom().nextBytes(secret);
         try {
