@@ -86,14 +86,13 @@ public interface Records {
         }
 
         /**
-         * The numbers of the records whose bytes pass a test, ascending. Like {@link #peek}, it may miss what the open block has set.
+         * The numbers of the records that are wanted, ascending. Like {@link #peek}, it may miss what the open block has set. Both tests
+         * are called on many threads, and see any deadline in running time.
          *
-         * @param isWanted is called on many threads
+         * @param isSurelyNot spares a record its decoding
          */
-        default long[] select(Predicate<byte[]> isWanted) {
-            return LongStream.range(0, count())
-                    .filter(number -> isWanted.test(peek(number).bytes()))
-                    .toArray();
+        default long[] select(Predicate<Decoder> isSurelyNot, Predicate<T> isWanted) {
+            return LongStream.range(0, count()).filter(number -> isWanted.test(peek(number))).toArray();
         }
 
         void set(long number, T record);

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules;
 
+import java.util.function.Predicate;
 import coop.tidewater.ledger.rules.payments.DebtsOfVersion3;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.spaces.Memberships;
@@ -20,19 +21,12 @@ final class Upgrade {
     static void run(Records records, Trees trees, Meter meter, StateSecret secret, BlockContext block) {
         var debts = new DebtsOfVersion3(records, trees, meter, block);
         var members = new Memberships(records, trees, meter, secret);
-        for (long number : records.accounts().select(bytes -> mayChange(bytes, debts))) {
+        Predicate<Account> mayChange = account -> debts.mayConvert(account) || account.roles().mayHaveInvitations();
+        for (long number : records.accounts().select(Account::isPlain, mayChange)) {
             Account account = records.accounts().peek(number);
             debts.convert(number, account);
             members.listOldInvitations(number, account.roles());
         }
         new RollRules(records, trees, meter, members, block.timeMillis()).divideOldTrees();
-    }
-
-    private static boolean mayChange(byte[] record, DebtsOfVersion3 debts) {
-        if (Account.isPlain(new Decoder(record))) {
-            return false;
-        }
-        Account account = Decoder.whole(record, Account::decode);
-        return debts.mayConvert(account) || account.roles().mayHaveInvitations();
     }
 }

@@ -27,10 +27,9 @@ record AccountsInBlockTime(HotArray<Account> stored, Records state) implements R
         return stored.getAs(state.numbering().find(number), decode);
     }
 
-    /** The bytes have any deadline in running time. */
     @Override
-    public long[] select(Predicate<byte[]> isWanted) {
-        return LongStream.of(stored.select(isWanted))
+    public long[] select(Predicate<Decoder> isSurelyNot, Predicate<Account> isWanted) {
+        return LongStream.of(stored.select(isSurelyNot, isWanted))
                 .map(state.numbering()::numberAt)
                 .toArray();
     }

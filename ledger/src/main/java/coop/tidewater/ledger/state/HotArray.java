@@ -44,6 +44,7 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private static final int MAX_DECODED_LONG_RECORDS = 2048;
     private static final int MIN_CHANGES_TO_SHARE_OUT = 1024;
     private static final int MAX_EXPECTED_CHANGES = 1 << 15;
+    private static final int SELECTED_AT_ONCE = 128;
     private static final int MAX_SCRATCH_BYTES = 8 << 20;
 
     private static final int LATELY_DECODED = 512;
@@ -154,10 +155,19 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
     }
 
     @Override
-    public long[] select(Predicate<byte[]> isWanted) {
-        return LongStream.range(0, Math.min(count, cells.size()))
+    public long[] select(Predicate<Decoder> isSurelyNot, Predicate<T> isWanted) {
+        long end = Math.min(count, cells.size());
+        return LongStream.range(0, Math.ceilDiv(end, SELECTED_AT_ONCE))
                 .parallel()
-                .filter(number -> isWanted.test(cells.get(number)))
+                .flatMap(part -> {
+                    long[] numbers = LongStream.range(part * SELECTED_AT_ONCE, Math.min(end, (part + 1) * SELECTED_AT_ONCE)).toArray();
+                    cells.prefetch(numbers, numbers.length);
+                    var record = new Encoder();
+                    return LongStream.of(numbers).filter(number -> {
+                        cells.appendTo(record.clear(), number);
+                        return !isSurelyNot.test(new Decoder(record.buffer(), 0, record.size())) && isWanted.test(peek(number));
+                    });
+                })
                 .toArray();
     }
 
