@@ -349,6 +349,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Version 4
 
+- [The ledger's costs](v4-the-ledgers-costs.md) A fetched block's certificate waits for the disk, and the writer goes on; the frozen rules; the upgrade's pass
 - [A quicker command](v4-a-quicker-command.md) A second name set up every subcommand, and what caches and compilers gain
 - [Operation](v4-faults-in-operation.md) A stuck log, redialling, a small MTU, BBR, disks, memory limits, and jblst
 - [bug](bug-v4-notifications-came-back-on.md) Notifications came back on after they were turned off

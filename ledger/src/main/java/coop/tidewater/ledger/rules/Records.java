@@ -92,7 +92,9 @@ public interface Records {
          * @param isSurelyNot spares a record its decoding
          */
         default long[] select(Predicate<Decoder> isSurelyNot, Predicate<T> isWanted) {
-            return LongStream.range(0, count()).filter(number -> isWanted.test(peek(number))).toArray();
+            return LongStream.range(0, count())
+                    .filter(number -> isWanted.test(peek(number)))
+                    .toArray();
         }
 
         void set(long number, T record);

@@ -1,12 +1,11 @@
 package coop.tidewater.ledger.rules;
 
-import java.util.function.Predicate;
 import coop.tidewater.ledger.rules.payments.DebtsOfVersion3;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.spaces.Memberships;
 import coop.tidewater.ledger.rules.spaces.RollRules;
 import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.wire.Decoder;
+import java.util.function.Predicate;
 
 /**
  * Turns the state that frozen rules have left into one for these, before the actions of the first block after the upgrade. It changes
@@ -21,7 +20,8 @@ final class Upgrade {
     static void run(Records records, Trees trees, Meter meter, StateSecret secret, BlockContext block) {
         var debts = new DebtsOfVersion3(records, trees, meter, block);
         var members = new Memberships(records, trees, meter, secret);
-        Predicate<Account> mayChange = account -> debts.mayConvert(account) || account.roles().mayHaveInvitations();
+        Predicate<Account> mayChange =
+                account -> debts.mayConvert(account) || account.roles().mayHaveInvitations();
         for (long number : records.accounts().select(Account::isPlain, mayChange)) {
             Account account = records.accounts().peek(number);
             debts.convert(number, account);

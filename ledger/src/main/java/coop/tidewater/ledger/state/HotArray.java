@@ -160,12 +160,15 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         return LongStream.range(0, Math.ceilDiv(end, SELECTED_AT_ONCE))
                 .parallel()
                 .flatMap(part -> {
-                    long[] numbers = LongStream.range(part * SELECTED_AT_ONCE, Math.min(end, (part + 1) * SELECTED_AT_ONCE)).toArray();
+                    long[] numbers = LongStream.range(
+                                    part * SELECTED_AT_ONCE, Math.min(end, (part + 1) * SELECTED_AT_ONCE))
+                            .toArray();
                     cells.prefetch(numbers, numbers.length);
                     var record = new Encoder();
                     return LongStream.of(numbers).filter(number -> {
                         cells.appendTo(record.clear(), number);
-                        return !isSurelyNot.test(new Decoder(record.buffer(), 0, record.size())) && isWanted.test(peek(number));
+                        return !isSurelyNot.test(new Decoder(record.buffer(), 0, record.size()))
+                                && isWanted.test(peek(number));
                     });
                 })
                 .toArray();
