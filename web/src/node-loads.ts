@@ -12,6 +12,7 @@ const REFUSAL_MILLIS = 250;
 const LEAST_LAG_MILLIS = 200;
 const UNKNOWN_WAIT_MILLIS = 2 ** 31;
 const LEAST_GRACE_MILLIS = 100;
+const SILENCE_MILLIS = 250;
 const MARGIN_MILLIS = LEAST_PATIENCE_MILLIS;
 
 const { floor, max, min } = Math;
@@ -126,7 +127,8 @@ export class FaultEvidence {
   against(node: number, sent: number, isAcknowledged: boolean, now: number): Finding {
     this.#settle(now);
     const [seen, usual] = [this.#seenOf(node), this.#usualWait.mean(0)];
-    seen.isGone ||= !isAcknowledged && sent <= this.#heardSent && seen.heard < this.#heardSent;
+    const isSilent = seen.heard < min(this.#heardSent, now - SILENCE_MILLIS);
+    seen.isGone ||= isSilent && !isAcknowledged && sent <= this.#heardSent;
     const givesNoAnswers = seen.answered + max(MARGIN_MILLIS, floor(usual / 2)) <= now;
     if (seen.isGone || (isAcknowledged && givesNoAnswers && sent <= this.#newest.sent)) return "node outrun";
     return sent + max(MARGIN_MILLIS, usual) < this.#newest.begun ? "overtaken" : "none";

@@ -21,6 +21,9 @@ final class FaultEvidence {
     /** When a stall ends, one node's receipts come about this much before another's, or a quarter of a long usual wait. */
     private static final long LEAST_GRACE_MILLIS = 100;
 
+    /** A node with a queue acknowledges in bursts, and another may well do a whole request between two. */
+    private static final long SILENCE_MILLIS = 250;
+
     private static final long MARGIN_MILLIS = FailoverPolicy.LEAST_PATIENCE_MILLIS;
     private static final long LONG_AGO = Long.MIN_VALUE;
 
@@ -65,7 +68,8 @@ final class FaultEvidence {
         settle(nowMillis);
         Seen seen = seenOf(node);
         long usualMillis = usualWait.meanMillis(0);
-        seen.isGone |= !isAcknowledged && sentMillis <= heardSentMillis && seen.heardMillis < heardSentMillis;
+        boolean isSilent = seen.heardMillis < Math.min(heardSentMillis, nowMillis - SILENCE_MILLIS);
+        seen.isGone |= isSilent && !isAcknowledged && sentMillis <= heardSentMillis;
         boolean givesNoAnswers = seen.answeredMillis + Math.max(MARGIN_MILLIS, usualMillis / 2) <= nowMillis;
         if (seen.isGone || (isAcknowledged && givesNoAnswers && sentMillis <= newest.sentMillis())) {
             return Finding.NODE_OUTRUN;

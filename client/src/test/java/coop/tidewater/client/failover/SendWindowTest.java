@@ -60,6 +60,16 @@ class SendWindowTest {
     }
 
     @Test
+    void aNodeWithAQueueIsNotTakenForDeadBetweenTwoAcknowledgements() {
+        var evidence = new FaultEvidence();
+        evidence.heard(0, 0, 500);
+        evidence.heard(1, 520, 530);
+
+        assertThat(evidence.against(0, 10, false, 550)).isEqualTo(FaultEvidence.Finding.NONE);
+        assertThat(evidence.against(0, 10, false, 800)).isEqualTo(FaultEvidence.Finding.NODE_OUTRUN);
+    }
+
+    @Test
     void aTreasurysThousandsDelayNoMember() {
         var run = new Run("good,good,good,good members 1000 treasury 16000 stall 0");
 
