@@ -2,6 +2,7 @@ import { Action } from "./actions.ts";
 import type { CertifiedHeader, Header } from "./blocks.ts";
 import { hash, type Signer } from "./crypto.ts";
 import { discover, type Found } from "./discovery.ts";
+import { Gatherer } from "./exchange.ts";
 import { Nodes, type Try, type Trying } from "./failover.ts";
 import { type Claim, NodeLink, nodeAddress } from "./node.ts";
 import { LEAST_PATIENCE_MILLIS } from "./policy.ts";
@@ -43,12 +44,13 @@ export class Client {
   readonly verifier: Verifier;
   readonly nodes: Nodes;
   readonly #keys = new ReadingKeys();
+  readonly #gatherer = new Gatherer();
   #seen: Seen;
   #newestBlockTime = 0n;
 
   constructor({ network, nodes, position = 0n, leastPatienceMillis = LEAST_PATIENCE_MILLIS }: ClientOptions) {
     this.verifier = Verifier.of(network);
-    const links = [...new Set(nodes.map(nodeAddress))].map((each) => new NodeLink(each, this.verifier, this.#keys));
+    const links = [...new Set(nodes.map(nodeAddress))].map((each) => this.#linkTo(each));
     this.nodes = new Nodes(links, leastPatienceMillis);
     this.#seen = toldOf(whole(position, "a position"));
   }
@@ -257,7 +259,7 @@ export class Client {
   /** From then on requests begin at one of the nearer nodes, drawn by lot, and no longer at the first listed. */
   alsoUse(found: readonly Found[]): void {
     for (const { address, roundTripMillis } of found) {
-      this.nodes.introduce(new NodeLink(nodeAddress(address), this.verifier, this.#keys), roundTripMillis);
+      this.nodes.introduce(this.#linkTo(nodeAddress(address)), roundTripMillis);
     }
   }
 
@@ -277,6 +279,10 @@ export class Client {
   accept(entry: AnyEntry): void {
     this.verifier.checkEntry(entry);
     this.#saw(entry.receipt.block.header);
+  }
+
+  #linkTo(address: string): NodeLink {
+    return new NodeLink(address, this.verifier, this.#keys, this.#gatherer);
   }
 
   #entryOf<T extends { action: Action } | { payment: Payment }>(

@@ -10,7 +10,9 @@ import { concat, Malformed, Reader } from "./wire.ts";
 /** With fewer exchanges under way, each request has its own at once. A browser allows six. */
 const LONE_EXCHANGES = 3;
 /** Beyond that the next waits this long for each one under way, so their number grows only as the root of the nodes' wait. */
-const GATHERING_MILLIS = 10;
+const GATHERING_MILLIS = 5;
+/** It also waits a millisecond for each request of the last beat, but well within the time that a node has to acknowledge. */
+const MOST_GATHERING_MILLIS = 200;
 /** Half of what a node takes, which leaves room for the largest request to go in last. */
 const MOST_BYTES = 128 << 10;
 const PASS_BYTES = 400;
@@ -67,30 +69,49 @@ export class Party {
   }
 }
 
-/** Sends one node's requests of one kind: singly while they are few, and otherwise together. */
+type Send = (parties: readonly Party[]) => Promise<void>;
+
+/**
+ * Sends a client's requests: singly while they are few, and otherwise together. All leave on one beat, whatever their node, so that
+ * their answers rest on few blocks. To check a block's certificate costs as much as fifty actions.
+ */
 export class Gatherer {
-  #waiting: Party[] = [];
-  #waitingBytes = 0;
+  readonly #waiting = new Map<Send, { readonly parties: Party[]; bytes: number }>();
   #underWay = 0;
+  #gathered = 0;
+  #gatheredBefore = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(private readonly send: (parties: readonly Party[]) => Promise<void>) {}
-
-  add(party: Party): void {
-    this.#waiting.push(party);
-    for (const { length } of party.encoded) this.#waitingBytes += length;
-    if (party.pass) this.#waitingBytes += PASS_BYTES;
-    if ((!this.#timer && this.#underWay < LONE_EXCHANGES) || this.#waitingBytes >= MOST_BYTES) this.#flush();
-    else this.#timer ??= setTimeout(() => this.#flush(), GATHERING_MILLIS * this.#underWay);
+  /** Those with the same `send` may share an exchange. */
+  add(party: Party, send: Send): void {
+    if (!this.#timer && this.#underWay < LONE_EXCHANGES) {
+      this.#start([party], send);
+      return;
+    }
+    const group = this.#waiting.get(send) ?? { parties: [], bytes: 0 };
+    group.parties.push(party);
+    group.bytes += party.encoded.reduce((sum, { length }) => sum + length, party.pass ? PASS_BYTES : 0);
+    this.#gathered++;
+    this.#waiting.set(send, group);
+    if (group.bytes >= MOST_BYTES) {
+      this.#waiting.delete(send);
+      this.#start(group.parties, send);
+    }
+    const millis = Math.max(GATHERING_MILLIS * this.#underWay, this.#gatheredBefore);
+    this.#timer ??= setTimeout(() => this.#beat(), Math.min(millis, MOST_GATHERING_MILLIS));
   }
 
-  async #flush(): Promise<void> {
-    clearTimeout(this.#timer);
-    const parties = this.#waiting.filter(({ isOver }) => !isOver);
-    [this.#waiting, this.#waitingBytes, this.#timer] = [[], 0, undefined];
-    if (parties.length === 0) return;
+  #beat(): void {
+    [this.#gatheredBefore, this.#gathered, this.#timer] = [this.#gathered, 0, undefined];
+    for (const [send, { parties }] of this.#waiting) this.#start(parties, send);
+    this.#waiting.clear();
+  }
+
+  async #start(parties: readonly Party[], send: Send): Promise<void> {
+    const live = parties.filter(({ isOver }) => !isOver);
+    if (live.length === 0) return;
     this.#underWay++;
-    await this.send(parties);
+    await send(live);
     this.#underWay--;
   }
 }

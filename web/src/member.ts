@@ -24,6 +24,7 @@ export interface Signing extends Trying {
 /** An account and its key. It numbers its actions, so keep one for each account. */
 export class Member {
   #nextNumber = 0n;
+  #sharedRead: Promise<Account> | undefined;
 
   constructor(
     readonly client: Client,
@@ -59,17 +60,30 @@ export class Member {
   /** Gives the first of so many free numbers, which this object will not give again. */
   async takeNumbers(count: number, { lastLook, ...trying }: Signing = {}): Promise<bigint> {
     whole(count, "a count");
+    const isPlain = !lastLook && Object.keys(trying).length === 0;
+    const account = await (isPlain ? this.#readShared() : this.#read(trying));
+    await lastLook?.(account);
+    const first = max(this.#nextNumber, nextFreeNumber(account.used));
+    this.#nextNumber = first + BigInt(count);
+    return first;
+  }
+
+  /** Calls that overlap race any other device already, so one read serves them all. */
+  #readShared(): Promise<Account> {
+    this.#sharedRead ??= this.#read({}).finally(() => {
+      this.#sharedRead = undefined;
+    });
+    return this.#sharedRead;
+  }
+
+  async #read(trying: Trying): Promise<Account> {
     // An old answer will do if there is no other, so that a wrong clock locks nobody out. At worst the number is taken.
     const [reading] = await this.client.readNewest([queries.account(this.account)], trying).catch(async (error) => {
       // A refusal is only the nodes' word. The card may prove its reason.
       if (isDenial(error)) this.#requireKey((await this.client.readNewest([queries.card(this.account)], trying))[0]);
       throw error;
     });
-    const account = this.#requireKey(reading);
-    await lastLook?.(account);
-    const first = max(this.#nextNumber, nextFreeNumber(account.used));
-    this.#nextNumber = first + BigInt(count);
-    return first;
+    return this.#requireKey(reading);
   }
 
   #requireKey<T extends AccountCard>(reading: Reading<T | undefined> | undefined): T {

@@ -26,14 +26,16 @@ export interface Claim {
 /** One node's HTTP API. Nothing here tries twice, or believes anything. */
 export class NodeLink {
   readonly visit: Visit;
-  readonly #actions = new Gatherer((parties) => this.#send(parties));
-  readonly #reads = new Gatherer((parties) => this.#send(parties));
+  /** A node answers reads sooner if no actions come with them. */
+  readonly #sendActions = (parties: readonly Party[]) => this.#send(parties);
+  readonly #sendReads = (parties: readonly Party[]) => this.#send(parties);
   #openBytes = 0;
 
   constructor(
     readonly address: string,
     private readonly verifier: Verifier,
     keys = new ReadingKeys(),
+    private readonly gatherer = new Gatherer(),
   ) {
     this.visit = new Visit(verifier.network, address, keys);
   }
@@ -83,8 +85,9 @@ export class NodeLink {
   async #exchange(requests: readonly Request[], attempt: Omit<Try, "isRepeat">, pass?: Pass): Promise<LooseClaim[]> {
     const party = new Party(requests, attempt, pass);
     const only = requests.length === 1 ? requests[0] : undefined;
-    if (only && "action" in only) this.#actions.add(party);
-    else if (only?.kind === "read" && SHORT_READS.includes(only.question.kind)) this.#reads.add(party);
+    if (only && "action" in only) this.gatherer.add(party, this.#sendActions);
+    else if (only?.kind === "read" && SHORT_READS.includes(only.question.kind))
+      this.gatherer.add(party, this.#sendReads);
     else this.#send([party]);
     return party.result;
   }
