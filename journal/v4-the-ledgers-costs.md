@@ -16,7 +16,8 @@ Times are processor time unless a rate is given, and drifted by a tenth between 
 `CertificateQueue` saves each fetched block, keeps one sync under way, and certifies what that has covered. The node and the benchmark both use it. Safety does not rest on it: `Ledger.certify` still
 saves and syncs a fetched block if nobody has. With more than 32 blocks waiting the writer waits too, and so it does at an epoch's end and before a snapshot.
 
-**Gain by itself,** in turn on six crowded cores: 80,900 and 96,100 a second before, 126,700 and 142,000 after, at the same 28 core-seconds. The turns against `876a4b42` were starved of cores, and gave no figure. No returning node was timed.
+**Gain by itself,** in turn on six crowded cores: 80,900 and 96,100 a second before, 126,700 and 142,000 after, at the same 28 core-seconds. In turn with `876a4b42`, on whatever cores were idle: 137,400 and 127,900, against 89,700.
+Two other runs of that release were starved of cores or stopped, as was one of the new code. No returning node was timed.
 
 **Two traps.** A block of the node's own may wait behind a fetched one, and have another fetched after it. It must then be saved too, or the disk would have a hole. To save every waiting block ahead would
 have been simpler, but a slow disk would then have held each receipt for a sync for ever after. And a sync may end after a later block was published, so `durable` only rises. That takes a race of two threads, which no test forces.
