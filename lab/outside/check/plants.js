@@ -324,7 +324,7 @@ const plants = {
   'P8 a statement is complete': {
     'a line is left out': (record) => record.misstate((lines) => lines.toSpliced(1, 1)),
     'the last line is left out': (record) => record.misstate((lines) => lines.slice(0, -1)),
-    'a line is altered': (record) => record.misstate((lines) => lines.with(1, { ...lines[1], amount: 2 ** 40 })),
+    'a line is altered': (record) => record.misstate((lines) => lines.with(1, { ...lines[1], amount: lines[1].amount + 1 })),
     'two lines change places': (record) => record.misstate(([first, second, ...rest]) => [second, first, ...rest]),
     "an account's chain is wrong": (record) => record.misread({ lines: { position: 1, head: 'another' } }),
   },
