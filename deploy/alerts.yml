@@ -20,7 +20,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "A working thread is stuck, and /health names it. Check the disks, and restart the node."
+          summary: "A working thread is stuck, and /ready names it. Check the disks, and restart the node."
 
       - alert: CommonsLogNotRead
         expr: increase(commons_stderr_dropped_lines_total[10m]) > 0

@@ -9,6 +9,7 @@ import coop.tidewater.node.runtime.Watchdog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,15 +47,18 @@ class WatchdogTest {
         try (var network = new TestNetwork(folder, 4);
                 Node node = Node.start(NodeConfig.read(network.node(0).configFile()), false)) {
             try {
-                assertThat(network.pageOf(0, "/health")).contains("phase");
+                assertThat(network.pageOf(0, "/health?threads=1")).contains("phase");
                 node.loop().post(_ -> release.join());
                 while (node.host().stuckThreads().isEmpty()) {
                     Thread.sleep(100);
                 }
 
-                assertThatIOException()
-                        .isThrownBy(() -> network.pageOf(0, "/health"))
-                        .withMessageContaining("503");
+                for (String path : List.of("/health?threads=1", "/ready")) {
+                    assertThatIOException()
+                            .isThrownBy(() -> network.pageOf(0, path))
+                            .withMessageContaining("503");
+                }
+                assertThat(network.pageOf(0, "/health")).contains("phase");
                 assertThat(network.metricsOf(0)).contains("commons_threads_stuck 1");
                 assertThat(node.host().stuckThreads()).containsExactly("replica");
             } finally {
@@ -63,7 +67,7 @@ class WatchdogTest {
             while (!node.host().stuckThreads().isEmpty()) {
                 Thread.sleep(100);
             }
-            assertThat(network.pageOf(0, "/health")).contains("phase");
+            assertThat(network.pageOf(0, "/health?threads=1")).contains("phase");
         }
     }
 

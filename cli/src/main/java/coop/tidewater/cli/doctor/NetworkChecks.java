@@ -104,9 +104,9 @@ public record NetworkChecks(
         if (own.phase() == NodeStatus.Phase.HALTED) {
             return Finding.fail("it has HALTED: " + own.reason());
         }
-        if (HttpGet.from(OwnNode.endpoint(config), "/health", MAX_HEALTH_BYTES, FOR_A_FIRST_ANSWER)
+        if (HttpGet.from(OwnNode.endpoint(config), "/health?threads=1", MAX_HEALTH_BYTES, FOR_A_FIRST_ANSWER)
                 .isEmpty()) {
-            return Finding.fail("it is not healthy, as when a thread is stuck. /health and its log say more");
+            return Finding.fail("it is not healthy, as when a thread is stuck. /ready and its log say more");
         }
         if (own.phase() == NodeStatus.Phase.STALLED) {
             return Finding.warn("it answers reads, and gets no action ordered: " + own.reason());

@@ -162,7 +162,7 @@ public record Metrics(PrometheusRegistry registry) {
         new ProposalMetrics(host.status().id(), ledger).register(registry);
         gauge(
                 "commons_threads_stuck",
-                "Working threads that have long finished no task. /health names them",
+                "Working threads that have long finished no task. /ready names them",
                 () -> host.stuckThreads().size());
     }
 

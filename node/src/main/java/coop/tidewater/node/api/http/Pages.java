@@ -47,8 +47,8 @@ public final class Pages {
                 case "/manifest.json" -> Http.whole(200, Http.JSON, PageBundle.Part.MANIFEST.contents());
                 case "/openapi.json" -> resource("openapi.json", Http.JSON);
                 case "/metrics" -> metrics(target.text("only").split(",", -1));
-                case "/health" -> okUnless(host.status(), NodeStatus.Phase.HALTED::equals);
-                case "/ready" -> okUnless(host.status(), phase -> phase != NodeStatus.Phase.SERVING);
+                case "/health" -> okUnless(NodeStatus.Phase.HALTED::equals, target.parameter("threads", 0) != 0);
+                case "/ready" -> okUnless(phase -> phase != NodeStatus.Phase.SERVING, true);
                 case "/v1/genesis" -> Http.json(Json.of(ledger.genesis()));
                 case "/v1/nodes" -> nodes();
                 case "/v1/seats" -> seats();
@@ -69,11 +69,13 @@ public final class Pages {
                 new Problem(Code.NOT_FOUND, "there is no " + method + " " + target.path() + "; see /openapi.json"));
     }
 
-    private FullHttpResponse okUnless(NodeStatus status, Predicate<NodeStatus.Phase> isBad) {
+    /** @param mindsThreads a node with a stuck thread may still answer reads, so a balancer for those must keep it */
+    private FullHttpResponse okUnless(Predicate<NodeStatus.Phase> isBad, boolean mindsThreads) {
         List<String> stuck = host.stuckThreads();
-        if (!stuck.isEmpty()) {
+        if (mindsThreads && !stuck.isEmpty()) {
             return Http.problem(new Problem(Code.NOT_READY, Watchdog.describe(stuck)));
         }
+        NodeStatus status = host.status();
         return isBad.test(status.phase())
                 ? Http.problem(Reads.notReady(status))
                 : Http.json(Json.object().put("phase", Json.slug(status.phase())));
