@@ -78,6 +78,19 @@ class TipsTest {
         assertThat(larger.tips.mayChoose(4)).isFalse();
     }
 
+    @Test
+    void theDeadTakeNoPartOnceARoundIsOverdueOrThreeHavePassed() {
+        node.add(node.make(3, 0));
+        node.growTo(2);
+        assertThat(node.tips.isTakingPart(3)).isTrue();
+
+        node.host.pass(OVERDUE_MILLIS + 1);
+        assertThat(node.tips.isTakingPart(3)).isFalse();
+
+        node.growTo(3);
+        assertThat(IntStream.range(0, 4).filter(node.tips::isTakingPart)).containsExactly(0, 1, 2);
+    }
+
     private void othersReachRoundNineInDebt() {
         IntStream.of(1, 2).forEach(honest -> node.host.reputation.report(honest, Offence.FORKER_AS_PARENT, 2));
         IntStream.of(1, 2, LIAR).forEach(creator -> reachRoundNine(node, creator));
