@@ -107,9 +107,11 @@ final class Ancestry {
 
     int[] sources() {
         int[] cells = Arrays.copyOf(forkSources, forkSources.length + firstSources.cardinality());
-        for (int i = forkSources.length, cell = -1; i < cells.length; i++) {
-            cell = firstSources.nextSetBit(cell + 1);
-            cells[i] = cell;
+        long[] words = firstSources.toLongArray();
+        for (int word = 0, next = forkSources.length; word < words.length; word++) {
+            for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+                cells[next++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            }
         }
         return cells;
     }

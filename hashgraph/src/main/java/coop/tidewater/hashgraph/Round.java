@@ -85,8 +85,9 @@ final class Round {
         return Invariant.H2.require(vertices[cell], cell);
     }
 
+    /** Sources without tickets all tie, so this is asked for each. To fetch its event would take three trips to memory. */
     int creatorAt(int cell) {
-        return at(cell).event().creator();
+        return cell < firstRefs.length ? cell : at(cell).event().creator();
     }
 
     long lotAt(int cell) {

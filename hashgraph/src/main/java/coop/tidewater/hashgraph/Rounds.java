@@ -48,7 +48,7 @@ final class Rounds {
         return cellOf(ref) != Round.NO_CELL;
     }
 
-    private int cellOf(EventRef ref) {
+    int cellOf(EventRef ref) {
         Round round = find(ref.round());
         return round == null ? Round.NO_CELL : round.cellOf(ref);
     }

@@ -63,14 +63,16 @@ final class Dictionary {
     }
 
     /** The bits, and then the other parents with their places in the list. The first is one of those, since it may be out of order. */
+    @SuppressWarnings("ReferenceEquality") // Only a short cut.
     private void writeParents(List<EventRef> parents, long round, Encoder out) {
         @Nullable EventRef[] before = rowOf(round - 1);
         var bits = new byte[Math.ceilDiv(before.length, Byte.SIZE)];
         var others = new ArrayList<Integer>();
         for (int place = 0, highest = -1; place < parents.size(); place++) {
             EventRef parent = parents.get(place);
-            int creator = parent.creator();
-            if (place > 0 && creator > highest && isIn(before, parent)) {
+            // The usual parent is the next creator's, and is then not even fetched from memory.
+            int creator = highest + 1 < before.length && before[highest + 1] == parent ? highest + 1 : parent.creator();
+            if (place > 0 && creator > highest && isAt(creator, before, parent)) {
                 bits[creator / Byte.SIZE] |= (byte) (1 << (creator % Byte.SIZE));
                 highest = creator;
             } else {
@@ -94,7 +96,7 @@ final class Dictionary {
     }
 
     private void writeParent(EventRef parent, long childRound, Encoder out) {
-        if (parent.round() <= childRound && isIn(rowOf(parent.round()), parent)) {
+        if (parent.round() <= childRound && isAt(parent.creator(), rowOf(parent.round()), parent)) {
             out.varint(1 + childRound - parent.round()).varint(parent.creator());
         } else {
             mention(parent).encode(out.varint(SPELLED_OUT));
@@ -112,8 +114,8 @@ final class Dictionary {
         return mentioned[Math.floorMod(round, REMEMBERED_ROUNDS)];
     }
 
-    private static boolean isIn(@Nullable EventRef[] row, EventRef ref) {
-        return ref.creator() < row.length && ref.equals(row[ref.creator()]);
+    private static boolean isAt(int creator, @Nullable EventRef[] row, EventRef ref) {
+        return creator < row.length && ref.equals(row[creator]);
     }
 
     private EventRef mentionedAt(long round, int creator) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogWriter {
     /** Events are handed over in batches, to spare the writing thread a wake-up for each. */
-    private static final int BATCH_EVENTS = 16;
+    private static final int BATCH_EVENTS = 64;
 
     /** A disk that is this far behind makes the replica wait, which to its peers is just a pause. */
     private static final int MAX_BACKLOG_BYTES = 128 << 20;

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +45,6 @@ final class Backing {
 
         /** What it takes of an {@link Allowance}. */
         final long bytes;
-
-        /** Its parents that were neither built on nor confirmed when it came. They are usually few. */
-        List<Entry> newParents = List.of();
 
         /** Set only while {@link Availability} chooses parents. */
         boolean isChosen;
@@ -164,10 +160,14 @@ final class Backing {
             }
             addAChild(row, news, child);
         }
-        var newParents = new ArrayList<Entry>(0);
-        forParentsOf(child, row -> row.areNew, newParents::add);
-        newParents.removeIf(parent -> !parent.isNew());
-        child.newParents = List.copyOf(newParents);
+    }
+
+    /** Those that are neither built on nor confirmed. When an event comes they may be hundreds, but by the time that it is chosen they are few. */
+    List<Entry> newParentsOf(Entry child) {
+        var parents = new ArrayList<Entry>(0);
+        forParentsOf(child, row -> row.areNew, parents::add);
+        parents.removeIf(parent -> !parent.isNew());
+        return parents;
     }
 
     /** @param news the creators of the child's parents in that row. The set is used up */
@@ -195,10 +195,12 @@ final class Backing {
     private void forParentsOf(Entry child, Function<Row, BitSet> among, Consumer<Entry> visitor) {
         if (child.ref.round() > floor) {
             Row row = rowOf(child.ref.round() - 1);
-            var creators = (BitSet) child.parents.firstSources().clone();
-            creators.and(among.apply(row));
-            for (int creator = creators.nextSetBit(0); creator >= 0; creator = creators.nextSetBit(creator + 1)) {
-                visitor.accept(Objects.requireNonNull(row.firsts[creator]));
+            if (child.parents.firstSources().intersects(among.apply(row))) {
+                var creators = (BitSet) child.parents.firstSources().clone();
+                creators.and(among.apply(row));
+                for (int creator = creators.nextSetBit(0); creator >= 0; creator = creators.nextSetBit(creator + 1)) {
+                    visitor.accept(Objects.requireNonNull(row.firsts[creator]));
+                }
             }
             child.parents.forkSources().forEach(fork -> visitor.accept(Objects.requireNonNull(row.forks.get(fork))));
         }
@@ -282,17 +284,7 @@ final class Backing {
     }
 
     void pruneBelow(long newFloor) {
-        List<Row> pruned = rows.subList(0, Math.clamp(newFloor - floor, 0, rows.size()));
-        // A child that is still held may point at one of these, and must keep nothing more through it.
-        for (Row row : pruned) {
-            Stream.concat(Stream.of(row.firsts), row.forks.values().stream())
-                    .filter(Objects::nonNull)
-                    .forEach(entry -> {
-                        entry.isConfirmed = true;
-                        entry.newParents = List.of();
-                    });
-        }
-        pruned.clear();
+        rows.subList(0, Math.clamp(newFloor - floor, 0, rows.size())).clear();
         floor = newFloor;
         recovered.removeIf(note -> note.event().round() < newFloor);
     }
@@ -318,12 +310,12 @@ final class Backing {
     }
 
     /** Visits an event and its new ancestors, as far down as {@code goesOn} says. */
-    private static void descend(Entry top, Predicate<Entry> goesOn) {
+    private void descend(Entry top, Predicate<Entry> goesOn) {
         var next = new ArrayDeque<List<Entry>>(1);
         for (List<Entry> some = List.of(top); some != null; some = next.poll()) {
             for (Entry entry : some) {
-                if (goesOn.test(entry) && !entry.newParents.isEmpty()) {
-                    next.add(entry.newParents);
+                if (goesOn.test(entry) && newParentsOf(entry) instanceof List<Entry> parents && !parents.isEmpty()) {
+                    next.add(parents);
                 }
             }
         }
@@ -334,7 +326,6 @@ final class Backing {
         changes++;
         top.isConfirmed = true;
         for (Entry entry = top; entry != null; entry = next.poll()) {
-            entry.newParents = List.of();
             updateTablesFor(entry);
             listener.confirmed(entry);
             forParentsOf(entry, row -> row.unconfirmed, parent -> {

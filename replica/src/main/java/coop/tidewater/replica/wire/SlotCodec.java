@@ -7,7 +7,6 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
@@ -97,23 +96,23 @@ final class SlotCodec {
         return slots;
     }
 
-    /** By ascending creator, none of whom may have two. */
+    /** By ascending creator, none of whom may have two. A slot's place is the number of creators below its own. */
     static long[] decode(Decoder in, long topRound) {
-        long[] slots = decodeAscending(in, topRound, Roster.MAX_SEATS);
-        int seats = 0;
-        for (long slot : slots) {
-            seats = Math.max(seats, Slot.creatorOf(slot) + 1);
+        List<Layer> layers = decodeLayers(in, topRound);
+        var creators = new BitSet();
+        for (Layer layer : layers) {
+            require(!creators.intersects(layer.creators), "a creator has two slots");
+            creators.or(layer.creators);
         }
-        var byCreator = new long[seats];
-        Arrays.fill(byCreator, -1);
-        for (long slot : slots) {
-            require(byCreator[Slot.creatorOf(slot)] < 0, "a creator has two slots");
-            byCreator[Slot.creatorOf(slot)] = slot;
-        }
-        int count = 0;
-        for (long slot : byCreator) {
-            if (slot >= 0) {
-                slots[count++] = slot;
+        long[] all = creators.toLongArray();
+        var slots = new long[creators.cardinality()];
+        for (Layer layer : layers) {
+            long[] words = layer.creators.toLongArray();
+            for (int word = 0, below = 0; word < words.length; below += Long.bitCount(all[word++])) {
+                for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+                    int place = below + Long.bitCount(all[word] & (Long.lowestOneBit(bits) - 1));
+                    slots[place] = Slot.pack(word * Long.SIZE + Long.numberOfTrailingZeros(bits), layer.round, 0);
+                }
             }
         }
         return slots;
