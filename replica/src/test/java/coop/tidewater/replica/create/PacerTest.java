@@ -71,6 +71,16 @@ class PacerTest {
     }
 
     @Test
+    void norIfTheRoundWasSlowForEverybody() {
+        wakeAmong(SEATS - 1);
+        assertThat(isDue()).isFalse();
+
+        readOne(new Slot(SEATS - 1, 3, 0), node.nowMillis());
+
+        assertThat(isDue()).isTrue();
+    }
+
+    @Test
     void aTrickleOfEventsHoldsItUpForOneBeatAtMost() {
         wakeAmong(SEATS);
         assertThat(isDue()).isFalse();
@@ -96,20 +106,24 @@ class PacerTest {
     }
 
     private void read(long round, int creators, long madeMillis) {
-        List<EventRef> parents =
-                graph.eventsOf(round - 1).stream().map(Event::ref).toList();
         for (int creator = 0; creator < creators; creator++) {
-            Event event = Event.create(
-                    Hash.ZERO,
-                    EpochId.first(Hash.ZERO),
-                    new Slot(creator, round, 0),
-                    parents,
-                    madeMillis,
-                    Payload.EMPTY,
-                    _ -> Signature.of(new byte[Signature.BYTES]));
-            pacer.arrived(CompactEvent.bare(event), 0);
-            graph.add(event);
-            pacer.admitted(round);
+            readOne(new Slot(creator, round, 0), madeMillis);
         }
+    }
+
+    private void readOne(Slot slot, long madeMillis) {
+        List<EventRef> parents =
+                graph.eventsOf(slot.round() - 1).stream().map(Event::ref).toList();
+        Event event = Event.create(
+                Hash.ZERO,
+                EpochId.first(Hash.ZERO),
+                slot,
+                parents,
+                madeMillis,
+                Payload.EMPTY,
+                _ -> Signature.of(new byte[Signature.BYTES]));
+        pacer.arrived(CompactEvent.bare(event), 0);
+        graph.add(event);
+        pacer.admitted(slot.round());
     }
 }
