@@ -12,14 +12,14 @@ events were made 700 ms or more after their sources had come (`step_delay`). So 
 
 | | Mechanism | Mutant |
 |---|---|---|
-| Drain | If the last round began over two beats ago and seats are spare, a node reads on until its inputs pause for 8 ms. A trickle of events can hold it for one beat at most | `events-for-rounds-that-are-over` |
+| Drain | If the last round began over two beats ago, its events are over a beat late, and seats are spare, a node reads on until its inputs pause for 8 ms. A trickle of events can hold it for one beat at most | `events-for-rounds-that-are-over` |
 | Pardon | After 200 ms a round counts only on creators that could be its sources. It still takes the least suspect, and no more than it needs | `rounds-count-on-the-dead` |
 | Measure | Waste is held against the best supermajority *that is taking part*. So the absent and the wasteful together are never more than can be lying | `needed-creators-rationed` |
 
 The third does not reopen order-15. Liars that fall silent leave an honest creator as the measure. Liars become the measure only when over a third are absent or lying, and the
 limit on unchecked items ([order-3](order-3-costly-items.md)) is as it was.
 
-**What each gains.** Simulated, in ms, under one seed, so a p99 is good to about 400. The machine was shared, which does not change simulated time.
+**What each gains.** Simulated, in ms, under one seed, so differences of some hundreds may be chance. The machine was shared, which does not change simulated time.
 
     ./commons sim --scenario third-down --nodes 300 --peak-seconds 8 --client library --hosts busy --apply-micros 11
 
@@ -28,22 +28,28 @@ The hosts lost the shares of the processor that [880](880-three-hundred-real-nod
 | | p50 | p99 | Step delay, p90 | Times found costly |
 |---|---|---|---|---|
 | Before | 4,112 | 5,439 | 697 | 4,405 |
-| Drain alone | 2,179 | 2,753 | 49 | 1 |
+| Drain alone, without asking whether events are late | 2,179 | 2,753 | 49 | 1 |
 | Pardon alone | 2,114 | 3,244 | 0 | 0 |
 | Measure alone, counting on a creator for five rounds | 4,096 | 5,702 | 689 | 3,716 |
 | Measure alone, for two rounds, or until a round is overdue. Kept | 4,030 | 5,276 | 670 | 202 |
-| All three, with the first form of the measure | 2,195 | 3,064 | 1 | 0 |
+| All three, in their first forms | 2,195 | 3,064 | 1 | 0 |
+| All three, as kept | 2,441 | 3,719 | 0 | 0 |
 
 Either of the first two removes the freeze. Both stay: the drain keeps a stalled node from being shunned, and the pardon covers a suspect of any other cause. The measure gains no time here that
 one seed can show. It stays because the fixed client repeats whatever the nodes do, and it removes 95% of the wrong findings.
 
-What is left is rounds of 350 ms, which wait for the longest stall of any of the 201 hosts. A model of that alone gives 294.
+The kept form has the longest waits of the four runs without a freeze. No node stepped late in it, so chance is the likely cause, but more seeds were not run. At 31 nodes the scenarios
+gain next to nothing, so their limits are as they were.
+
+What is left is rounds of 350 to 390 ms, which wait for the longest stall of any of the 201 hosts. A model of that alone gives 294.
 
 **Wrong guesses.**
 
 - The first measure changed nothing. A trace showed every finding within five rounds of the kill, which then took four seconds, with the dead still counted. Two rounds is the least that
   is sound: liars that nobody builds on can take the graph that far beyond an honest creator, and would otherwise be their own measure for part of every round.
 - Switching off all findings of cost had given a p99 of 4,194 in a prototype, so the measure was expected to gain a second. It did not. Whether that was the seed or the last 202 findings was not traced.
+- The first drain went by the round's age alone, and so also delayed every node after a round that was slow for all. `HoardsTest` showed that: the delay made one of its attacks miss its moment, so that no tip
+  was passed over. That attack lands under six of eight seeds without a drain, four with the first, and five with the kept one. The test is unchanged.
 - Pausing simulated nodes does not show the bunch: the counts were the same with and without the drain. So its test is `PacerTest`, and not a scenario.
 
 No real nodes ran with these changes under faults.
