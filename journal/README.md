@@ -349,6 +349,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Version 4
 
+- [Signatures](v4-signatures-near-their-limit.md) Two kinds of arithmetic and their proof, forgeries found by lane, lone events, and copies
 - [The ledger's costs](v4-the-ledgers-costs.md) A fetched block's certificate waits for the disk, and the writer goes on; the frozen rules; the upgrade's pass
 - [A quicker command](v4-a-quicker-command.md) A second name set up every subcommand, and what caches and compilers gain
 - [Operation](v4-faults-in-operation.md) A stuck log, redialling, a small MTU, BBR, disks, memory limits, and jblst
