@@ -50,6 +50,7 @@ Simulated, with `--client library --nodes 31 --rate-factor 0.25`, three seeds, a
 | `hoard-for-each` | 2,310 | 2,163 | 402,000 | 40,000 |
 | `timing` | 1,044 | 1,081 | 39,000 | 14,000 |
 | `crashes.json`, `--time-factor 0.3` | 4,882 | 4,489 | 1,179,000 | 84,000 |
+| `third-down`, 300 nodes, `--rate-factor 0.5`, 5 s, one seed | 1,139 | 1,081 | 136,000 | 25,000 |
 
 One seed of `crashes.json` says little: its p99 was 2,327 before, and 1,311 to 3,310 with versions of the window, as the stall after the kill varied.
 
