@@ -19,7 +19,7 @@ events were made 700 ms or more after their sources had come (`step_delay`). So 
 The third does not reopen order-15. Liars that fall silent leave an honest creator as the measure. Liars become the measure only when over a third are absent or lying, and the
 limit on unchecked items ([order-3](order-3-costly-items.md)) is as it was.
 
-**What each gains.** Simulated, in ms, under one seed, so differences of some hundreds may be chance. The machine was shared, which does not change simulated time.
+**What each gains.** Simulated, in ms, under seed 1, so differences of some hundreds may be chance. The machine was shared, which does not change simulated time.
 
     ./commons sim --scenario third-down --nodes 300 --peak-seconds 8 --client library --hosts busy --apply-micros 11
 
@@ -34,14 +34,18 @@ The hosts lost the shares of the processor that [880](880-three-hundred-real-nod
 | Measure alone, for two rounds, or until a round is overdue. Kept | 4,030 | 5,276 | 670 | 202 |
 | All three, in their first forms | 2,195 | 3,064 | 1 | 0 |
 | All three, as kept | 2,441 | 3,719 | 0 | 0 |
+| Under seed 2: the first forms | 2,179 | 2,867 | 2 | 214 |
+| Under seed 2: as kept | 2,130 | 3,064 | 0 | 0 |
 
 Either of the first two removes the freeze. Both stay: the drain keeps a stalled node from being shunned, and the pardon covers a suspect of any other cause. The measure gains no time here that
 one seed can show. It stays because the fixed client repeats whatever the nodes do, and it removes 95% of the wrong findings.
 
-The kept form has the longest waits of the four runs without a freeze. No node stepped late in it, so chance is the likely cause, but more seeds were not run. At 31 nodes the scenarios
-gain next to nothing, so their limits are as they were.
+The kept form has the longer p99 under both seeds, by 650 and 200. Hardly a node stepped late in either, so that may be chance, which two seeds cannot tell.
 
-What is left is rounds of 350 to 390 ms, which wait for the longest stall of any of the 201 hosts. A model of that alone gives 294.
+The 75 waits that `sim --check` measures fell by 0.6% on average, so their limits are as they were. Three rose by over 4%: the p99 of `hoard` from 934 to 995, one of `weak-uplink` from 2,998 to 3,310,
+and a healthy p99 of `liars` from 885 to 926. Five fell by as much.
+
+What is left is rounds of 340 to 390 ms, which wait for the longest stall of any of the 201 hosts. A model of that alone gives 294.
 
 **Wrong guesses.**
 
