@@ -11,6 +11,7 @@ import coop.tidewater.client.Patience;
 import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.mirror.sql.DatabaseAddress;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Problem;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -138,6 +139,44 @@ class MirrorTest {
             assertThat(tables.rows(texts))
                     .containsExactly("kept", "null", "later")
                     .isEqualTo(file.rows(texts));
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void textsThatAnOlderMirrorHasWrittenMeanwhileAreClearedToo(@TempDir Path folder) throws Exception {
+        try (var server = new PostgresServer();
+                var network = new SmallNetwork(folder, true);
+                var older = new Database(DatabaseAddress.parse(server.address()))) {
+            var tables = new MirroredTables(server.address());
+            network.succeeds("space post 0 kept --as alice");
+            network.succeeds(commandWithoutTexts(tables) + " --once");
+            older.run("update posts set text = 'kept'");
+            older.commit();
+
+            network.succeeds(commandWithoutTexts(tables) + " --once");
+
+            assertThat(tables.rows("select text from posts")).containsExactly("null");
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void aPostKeepsItsRowWhileNoNodeGivesItsText(@TempDir Path folder) throws Exception {
+        try (var server = new PostgresServer();
+                var network = new SmallNetwork(folder)) {
+            var tables = new MirroredTables(server.address());
+            String texts = "select text from posts order by post";
+            network.succeeds("space post 0 old --as alice");
+            network.succeeds(commandWithoutTexts(tables) + " --once");
+
+            try (var node = FalseNode.refusingPosts(network, _ -> true, Problem.Code.ARCHIVED)) {
+                network.fails(command(tables) + " --once --timeout 3 --node " + node.listen());
+            }
+
+            assertThat(tables.rows(texts)).containsExactly("null");
+            network.succeeds(command(tables) + " --once");
+            assertThat(tables.rows(texts)).containsExactly("old");
         }
     }
 

@@ -51,16 +51,17 @@ final class SpaceRows {
                 .forEach(row -> newestPosts.put(row.getKey(), row.getValue()));
     }
 
+    /** At each start, since an older release stores texts whatever the mark says. */
     private void leaveTextsOut() {
-        if (database.run("insert into erasures values (?) on conflict do nothing", ALL_TEXTS) > 0
-                && database.run("update posts set text = null where text is not null") > 0) {
+        database.run("insert into erasures values (?) on conflict do nothing", ALL_TEXTS);
+        if (database.run("update posts set text = null where text is not null") > 0) {
             database.noteErasure();
         }
     }
 
+    /** The rows stay, as the network may have let some of those posts go. */
     private void fetchTextsThatWereLeftOut() {
         if (database.run("delete from erasures where post = ?", ALL_TEXTS) > 0) {
-            database.run("delete from posts");
             database.run("update spaces set newest_post = null");
             database.select("select space from spaces", row -> row.getLong(1))
                     .forEach(space -> refreshes.ask(new Refresh(Refresh.Of.SPACE, space)));
@@ -172,7 +173,7 @@ final class SpaceRows {
         database.queue(
                 """
                 insert into posts select ?, ?, ?, ?, case when not exists (select 1 from erasures where post = ?) then cast(? as text) end
-                where true on conflict do nothing""",
+                where true on conflict (post) do update set text = excluded.text where posts.text is null and excluded.text is not null""",
                 whole.number(),
                 whole.post().space(),
                 whole.post().author(),
