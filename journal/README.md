@@ -391,6 +391,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [v4-hand-over](v4-hand-over.md) Closed posts were lost with a removed device: who was given what is read from the ledger
 - [v4-keys-that-have-left](v4-keys-that-have-left.md) Closed posts were lost with a key that others removed: the new key takes over from it afterwards
 - [Trying the gate](v4-trying-the-gate.md) Leaving a space and a made-up grant lost closed posts, and long numbers got no pushes
+- [Trying the mended leaks](v4-trying-the-leaks.md) No note is believed before a key or a member goes, and two slips of the mirror's texts
 - [v4-one-poll-from-two-devices](v4-one-poll-from-two-devices.md) Two devices opened one poll twice: the ledger knows a convener's open questions
 - [One approval, and all invitations](v4-one-approval-and-all-invitations.md) Three things that the page could not say, because the ledger could not
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true

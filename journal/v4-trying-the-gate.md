@@ -58,7 +58,7 @@ a delay, when a guardian's key changed, and in a list of tenants.
 
 ## What is left
 
-- A removal still believes the notes about a *third* key that stays, and a leaver believes them about other members. A hostile member could use either.
+- A removal still believes the notes about a *third* key that stays, and a leaver believes them about other members. A hostile member could use either. [Since mended](v4-trying-the-leaks.md).
 - A leaver gives only what the device at hand opens. The last member's leaving gives up all posts, also for somebody who is invited and has not joined.
 - The mirror's tables have bare numbers beside `accounts.name`. A spreadsheet rounds one of 16 digits, so a query for one should join the name.
 - Not tried: two rescues from one backup beyond its author's test, and the page with long numbers. The nodes with empty disks were not seen to take a snapshot.

@@ -221,6 +221,34 @@ test("a grant that a member made up lets no device go with its posts", async ({ 
   await expect(phone.posts).toContainText("The old minutes");
 });
 
+test("a grant that another member made up is believed neither of a third key nor by one who leaves", async ({
+  town,
+}) => {
+  const [ann, ben] = [await town.enrol(), await town.enrol()];
+  const space = await ann.does({ kind: "createClosedSpace", name: "Annals", showsPast: true });
+  await posts(ann, space, "Founded");
+  const epoch = (await ann.client.read(queries.space(space))).value?.secrecy?.keyEpoch as bigint;
+  await admit(ann, space, ben);
+  const [second, third] = [await ann.addsDevice(), await ann.addsDevice()];
+  for (const { key } of [third, ben]) {
+    const grant: KeyNote = { kind: "grant", device: key.publicKey, epochs: [epoch], secrets: new Uint8Array(80) };
+    const body = salted(KeyNote.encode(grant));
+    await ben.does({ kind: "post", space, body, seal: { purpose: "key exchange", turn: 0n } });
+  }
+  await town.network.settle();
+
+  const change = { leaving: [ann.key.publicKey], staying: [second.key.publicKey, third.key.publicKey] };
+  expect.soft((await strandedBy(second, change))?.spaces).toEqual([space]);
+
+  await new ClosedSpace(ann, space).handOverToMembers();
+  await ann.does({ kind: "leave", space });
+  await town.network.settle();
+  const bens = await visit(ben, space);
+  await expect(bens.posts).toContainText("Founded");
+  await bens.press("Leave");
+  await expect(bens.dialog).toContainText("last member");
+});
+
 async function successorOf(old: Resident, town: Town) {
   const next = new Resident(town, old.account, SigningKey.generate());
   const newKey = await provePossession(next.key, old.account);

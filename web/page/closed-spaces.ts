@@ -42,10 +42,8 @@ export async function prepareFor(
   present: readonly Uint8Array[],
 ): Promise<Stranded | undefined> {
   const isOwn = (key: Uint8Array) => equal(key, session.key.publicKey);
-  for (const key of staying) {
-    if (leaving.some(isOwn)) await handOverTo(session, key, handOverForGood);
-    else if (!hasKey({ keys: present }, key)) await handOverTo(session, key);
-  }
+  for (const key of staying)
+    if (leaving.some(isOwn) || !hasKey({ keys: present }, key)) await handOverTo(session, key, handOverForGood);
   const others = leaving.filter((key) => !isOwn(key));
   if (others.length === 0) return undefined;
   const readers = (await canOpenSpaces(session)) ? staying : staying.filter((key) => !isOwn(key));

@@ -20,7 +20,7 @@ export async function handOver(member: Member, key: Uint8Array, trying: Trying =
   await passOn(member, key, (space) => space.handOver(key), trying);
 }
 
-/** The same for before the member's key leaves. It believes no note about what the other has, so a repeat sends a space's secrets again. */
+/** The same for before a change of keys. It believes no note about what the other has, so a repeat sends a space's secrets again. */
 export async function handOverForGood(member: Member, key: Uint8Array, trying: Trying = {}): Promise<void> {
   await passOn(member, key, (space) => space.handOverForGood(key), trying);
 }

@@ -54,7 +54,6 @@ async function bansAndInvitations(
   };
 }
 
-/** `isBanned` is undefined if no node shows this member the space's list, which may then hold an invitation too. */
 function reviewLeaving({ session, number, space }: Props, role: Role | undefined): Question {
   const loss = signal<Loss>("unasked");
   return {
@@ -62,6 +61,10 @@ function reviewLeaving({ session, number, space }: Props, role: Role | undefined
     says: [
       `It takes effect at once. ${space.open ? "You can join again, as a member." : "To come back you need a new invitation."}`,
       role === "admin" && space.admins === 1n && "You are its last admin. Only a moderator could take over after you.",
+      role !== "invited" &&
+        space.secrecy !== undefined &&
+        space.members === 1n &&
+        "You are its last member, so all its posts are then lost for good.",
       <AcceptLoss key="loss" loss={loss} words="Leave even if the others then cannot open all posts" />,
     ],
     button: role === "invited" ? "Yes, decline" : "Yes, leave",
@@ -81,6 +84,7 @@ function reviewLeaving({ session, number, space }: Props, role: Role | undefined
   };
 }
 
+/** `isBanned` is undefined if no node shows this member the space's list, which may then hold an invitation too. */
 export function Standing({
   session,
   number,

@@ -172,7 +172,7 @@ export class ClosedSpace {
     await this.#passOn(given, secrecy, heir, held);
   }
 
-  /** The same for before this key leaves. Any member can write that the other has a secret, so it gives them all, at each call. */
+  /** The same for before a change of keys. Any member can write that the other has a secret, so it gives them all, at each call. */
   async handOverForGood(key: Uint8Array): Promise<void> {
     const { secrecy } = await this.#view.space();
     await this.#passOn(this.#log.withoutTheUnavailable(), secrecy, { account: this.member.account, key }, new Set());
@@ -191,7 +191,7 @@ export class ClosedSpace {
   }
 
   /**
-   * For before the account leaves, since it answers no request afterwards. It gives other members the secrets that they may have and lack.
+   * For before the account leaves, since it answers no request afterwards. It gives other members the secrets that they may have, whatever the notes say.
    * If no node gives some note, it hands over the rest, and then throws.
    */
   async handOverToMembers(): Promise<void> {
@@ -203,9 +203,8 @@ export class ClosedSpace {
       const owed = member === this.member.account ? [] : await given.owedTo(member, secrecy, [...keepers.keys()]);
       if (owed.length === 0) continue;
       for (const heir of await this.#view.holdersOf([member])) {
-        const held = await given.addressedTo(secrecy, heir);
-        const lacking = owed.filter((epoch) => !held.has(epoch));
-        await this.#grant(given, secrecy, heir, lacking, () => this.#isMember(heir));
+        // The grant before may have ended the key epoch.
+        await this.#grant(given, (await this.#view.space()).secrecy, heir, owed, () => this.#isMember(heir));
       }
       for (const epoch of owed) {
         const count = (keepers.get(epoch) ?? 0) + 1;
@@ -223,22 +222,23 @@ export class ClosedSpace {
     return hasGranted;
   }
 
-  /** Whether some posts open for one of this account's keys that are `leaving`, and for none that is `staying`. */
+  /**
+   * Whether some posts open for one of this account's keys that are `leaving`, and not surely for one that is `staying`. Any member can make
+   * up a note, so only what this key opens counts. If it leaves too, call `handOverForGood` first.
+   */
   async isStrandedBy({ leaving, staying }: KeyChange): Promise<boolean> {
     const { secrecy } = await this.#view.space();
     const log = this.#log.withoutTheUnavailable();
-    const openedBy = async (keys: readonly Uint8Array[]) => {
+    const addressedTo = async (keys: readonly Uint8Array[]) => {
       const epochs = [];
       for (const key of keys) epochs.push(...(await log.addressedTo(secrecy, { account: this.member.account, key })));
       return epochs;
     };
-    const lost = await openedBy(leaving);
-    const others = staying.filter((key) => !equal(key, this.#own.key));
-    // A note may be made up, so the key that is at hand is tried.
-    const own = others.length < staying.length ? (await log.secretsOf(secrecy, lost)).keys() : [];
-    const kept = new Set([...own, ...(await openedBy(others))]);
+    const atStake = await addressedTo(leaving);
+    const opened = (await this.member.key.openingSecret?.()) ? await log.secretsOf(secrecy, atStake) : new Map();
+    const kept = new Set(staying.some((key) => equal(key, this.#own.key)) ? atStake : await addressedTo(staying));
     log.requireAllGiven();
-    return lost.some((epoch) => !kept.has(epoch));
+    return atStake.some((epoch) => !opened.has(epoch) || !kept.has(epoch));
   }
 
   get number(): bigint {

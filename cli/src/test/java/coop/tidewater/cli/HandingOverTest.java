@@ -17,6 +17,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -106,23 +107,11 @@ class HandingOverTest {
     void aGrantThatAMemberMadeUpLetsNoKeyGoWithItsPosts() throws IOException {
         try (var network = new SmallNetwork(folder)) {
             Wallet wallet = network.wallet();
-            network.succeeds("space create Board --closed --as alice");
-            network.succeeds("space post 1 minutes --as alice");
-            network.succeeds("space invite 1 bob --as alice");
-            network.succeeds("space join 1 --as bob");
+            postBeforeBobJoins("", network);
             network.succeeds("key new phone");
             // He was not in the space during its first key epoch, which is post 1. So nobody else has that secret.
-            var grant = new Encoder().octet(4);
-            wallet.key("phone").secret().publicKey().encode(grant);
-            grant.varint(1).varint(1).bytes(new byte[80]);
-            try (var client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {
-                Action forged = client.member(
-                                wallet.account("bob"), wallet.key("bob").secret())
-                        .join()
-                        .sign(Operation.Publish.of(1, grant.toBytes()).under(new Seal(Seal.Purpose.KEY_EXCHANGE, 0)));
-                assertThat(client.submit(forged).join().outcome().succeeded()).isTrue();
-            }
-            network.succeeds("key add phone --as alice");
+            bobMakesUpAGrant("phone", network);
+            addWithoutItsPosts("phone", network);
             assertThat(network.succeeds("space read 1 --as phone")).contains("locked");
             String revoke = "access revoke " + wallet.key("alice").secret().publicKey();
 
@@ -131,6 +120,95 @@ class HandingOverTest {
 
             keepOnly("phone", network);
             assertThat(network.succeeds("space read 1 --as phone")).contains("minutes");
+        }
+    }
+
+    @Test
+    void aGrantThatAMemberMadeUpForAThirdKeyIsNotBelieved() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            postBeforeBobJoins("", network);
+            for (String key : List.of("phone", "tablet")) {
+                network.succeeds("key new " + key);
+                addWithoutItsPosts(key, network);
+            }
+            bobMakesUpAGrant("tablet", network);
+            String revoke =
+                    "access revoke " + network.wallet().key("alice").secret().publicKey() + " --as phone";
+
+            assertThat(network.fails(revoke)).contains("no key that stays opens some posts of space 1");
+        }
+    }
+
+    @Test
+    void aNewKeyIsGivenWhatAMemberHasPretendedToGiveIt() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            postBeforeBobJoins("", network);
+            network.succeeds("key new phone");
+            bobMakesUpAGrant("phone", network);
+
+            network.succeeds("key add phone --as alice");
+
+            keepOnly("phone", network);
+            assertThat(network.succeeds("space read 1 --as phone")).contains("minutes");
+        }
+    }
+
+    @Test
+    void whoLeavesBelievesNoGrantOfAnotherMember() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            postBeforeBobJoins(" --show-past", network);
+            network.succeeds("space invite 1 carol --as alice");
+            network.succeeds("space join 1 --as carol");
+            bobMakesUpAGrant("bob", network);
+            bobMakesUpAGrant("carol", network);
+
+            network.succeeds("space leave 1 --as alice");
+
+            keepOnly("carol", network);
+            assertThat(network.succeeds("space read 1 --as carol")).contains("minutes");
+        }
+    }
+
+    @Test
+    void theLastMemberIsToldThatLeavingGivesUpAllPosts() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            postBeforeBobJoins("", network);
+            network.succeeds("space leave 1 --as bob");
+            network.succeeds("space invite 1 carol --as alice");
+            network.succeeds("space leave 1 --as carol");
+
+            assertThat(network.fails("space leave 1 --as alice")).contains("NOT left", "last member");
+
+            assertThat(network.succeeds("space read 1 --as alice")).contains("minutes");
+            network.succeeds("space leave 1 --leave-behind --as alice");
+        }
+    }
+
+    private static void postBeforeBobJoins(String options, SmallNetwork network) {
+        network.succeeds("space create Board --closed --as alice" + options);
+        network.succeeds("space post 1 minutes --as alice");
+        network.succeeds("space invite 1 bob --as alice");
+        network.succeeds("space join 1 --as bob");
+    }
+
+    private static void addWithoutItsPosts(String key, SmallNetwork network) throws IOException {
+        try (var liar = FalseNode.refusingPosts(network, _ -> true, Problem.Code.FORBIDDEN)) {
+            network.succeeds("key add " + key + " --leave-behind --as alice --node " + liar.listen());
+        }
+    }
+
+    /** Of the first key epoch, which is post 1. */
+    private static void bobMakesUpAGrant(String key, SmallNetwork network) throws IOException {
+        Wallet wallet = network.wallet();
+        var grant = new Encoder().octet(4);
+        wallet.key(key).secret().publicKey().encode(grant);
+        grant.varint(1).varint(1).bytes(new byte[80]);
+        try (var client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {
+            Action forged = client.member(
+                            wallet.account("bob"), wallet.key("bob").secret())
+                    .join()
+                    .sign(Operation.Publish.of(1, grant.toBytes()).under(new Seal(Seal.Purpose.KEY_EXCHANGE, 0)));
+            assertThat(client.submit(forged).join().outcome().succeeded()).isTrue();
         }
     }
 

@@ -57,7 +57,7 @@ final class HandOver {
         boolean isHandedOver = true;
         for (PublicKey heir : staying) {
             if (!staying.contains(own) || !before.contains(heir)) {
-                isHandedOver &= session.handOver(key, heir, !staying.contains(own));
+                isHandedOver &= session.handOver(key, heir, true);
             }
         }
         if (leavesBehind) {
@@ -76,7 +76,7 @@ final class HandOver {
             List<String> lost = others.isEmpty() ? List.of() : stranded(session, key, new KeyChange(others, staying));
             if (!lost.isEmpty()) {
                 throw new CommandException(refusal + "no key that stays opens " + String.join(", ", lost)
-                        + ". First run 'commons key hand-over' with the key that leaves, or open the page on its device."
+                        + ". First run 'commons key hand-over' with the key that leaves or another that opens them, or open the page on its device."
                         + WAY_OUT);
             }
         } catch (CompletionException e) {

@@ -148,7 +148,7 @@ public final class KeyCommands {
             heirs.remove(key.secret().publicKey());
             boolean isDone = HandOver.takeOver(wallet, session, key, named);
             for (PublicKey heir : heirs) {
-                isDone &= session.handOver(key, heir, false);
+                isDone &= session.handOver(key, heir, !access.keeps(heir));
             }
             if (!isDone) {
                 throw new CommandException("not all was handed over. Repeat the command later or with another --node");

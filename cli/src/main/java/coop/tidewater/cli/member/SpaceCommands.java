@@ -92,6 +92,11 @@ public final class SpaceCommands {
                         "you have NOT left, since posts that only you open might be lost to the others."
                                 + " Repeat the command later or with another --node. If it cannot wait, add --leave-behind");
             }
+            if (acting.sends() && !leavesBehind && session.isLastReader(acting.key(), space)) {
+                throw new CommandException(
+                        "you have NOT left, since you are this closed space's last member, and all its posts"
+                                + " would be lost for good. Let somebody join first, or add --leave-behind");
+            }
             return new Operation.Leave(space);
         });
     }

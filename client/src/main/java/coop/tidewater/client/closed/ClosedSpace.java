@@ -210,13 +210,13 @@ public final class ClosedSpace {
         passOn(given, secrecy, heir, given.addressedTo(secrecy, heir)::contains);
     }
 
-    /** The same for before this key leaves. Any member can write that the other has a secret, so it gives them all, at each call. */
+    /** The same for before a change of keys. Any member can write that the other has a secret, so it gives them all, at each call. */
     public void handOverForGood(PublicKey next) {
         passOn(log.withoutTheUnavailable(), secrecy(), new Holder(own.account(), next), _ -> false);
     }
 
     /**
-     * For before the account leaves, since it answers no request afterwards. It gives other members the secrets that they may have and lack.
+     * For before the account leaves, since it answers no request afterwards. It gives other members the secrets that they may have, whatever the notes say.
      * If no node gives some note, it hands over the rest, and then throws.
      */
     public void handOverToMembers() {
@@ -235,8 +235,8 @@ public final class ClosedSpace {
                 continue;
             }
             for (Holder heir : view.holdersOf(List.of(member))) {
-                Set<Long> held = given.addressedTo(secrecy, heir);
-                grant(given, secrecy, heir, owed.stream().filter(epoch -> !held.contains(epoch)), this::isMember);
+                // The grant before may have ended the key epoch.
+                grant(given, secrecy(), heir, owed.stream(), this::isMember);
             }
             owed.forEach(epoch -> keepers.merge(epoch, 1, Integer::sum));
             keepers.values().removeIf(count -> count == KEEPERS);
@@ -265,21 +265,32 @@ public final class ClosedSpace {
         return hasGranted;
     }
 
-    /** Whether some posts open for one of this account's keys that leave, and for none that stays. It throws if no node gives some note. */
+    /**
+     * Whether some posts open for one of this account's keys that leave, and not surely for one that stays. Any member can make up a note, so
+     * only what this key opens counts. If it leaves too, call {@link #handOverForGood} first. It throws if no node gives some note.
+     */
     public boolean isStrandedBy(KeyChange change) {
         Secrecy secrecy = secrecy();
         KeyLog given = log.withoutTheUnavailable();
-        var lost = new HashSet<Long>();
-        change.leaving().forEach(key -> lost.addAll(given.addressedTo(secrecy, new Holder(own.account(), key))));
-        for (PublicKey staying : change.staying()) {
-            // A note may be made up, so the key that is at hand is tried.
-            lost.removeAll(
-                    staying.equals(own.key())
-                            ? given.secretsOf(secrecy, List.copyOf(lost)).keySet()
-                            : given.addressedTo(secrecy, new Holder(own.account(), staying)));
+        Set<Long> atStake = addressedToAny(change.leaving(), given, secrecy);
+        var kept = new HashSet<>(given.secretsOf(secrecy, List.copyOf(atStake)).keySet());
+        if (!change.staying().contains(own.key())) {
+            kept.retainAll(addressedToAny(change.staying(), given, secrecy));
         }
         given.requireAllGiven();
-        return !lost.isEmpty();
+        return !kept.containsAll(atStake);
+    }
+
+    private Set<Long> addressedToAny(List<PublicKey> keys, KeyLog notes, Secrecy secrecy) {
+        var epochs = new HashSet<Long>();
+        keys.forEach(each -> epochs.addAll(notes.addressedTo(secrecy, new Holder(own.account(), each))));
+        return epochs;
+    }
+
+    /** Whether the account's leaving would give up all posts, since nobody else is in the space. */
+    public boolean isLastReader() {
+        Space space = space();
+        return space.members() == 1 && space.posts() > 0 && isMember();
     }
 
     public boolean isMember() {
