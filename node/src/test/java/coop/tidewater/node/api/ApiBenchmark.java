@@ -1,5 +1,8 @@
 package coop.tidewater.node.api;
 
+import com.sun.management.ThreadMXBean;
+import java.util.function.LongUnaryOperator;
+import java.util.HashMap;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
@@ -45,7 +48,9 @@ final class ApiBenchmark {
     private static final int BLOCK_MILLIS = 80;
     private static final Signature UNCHECKED = Signature.of(new byte[Signature.BYTES]);
 
-    private ApiBenchmark() {}
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+ private ApiBenchmark() {}
 
     static void main(String[] arguments) throws IOException {
         int rate = Integer.parseInt(arguments[0]);
@@ -63,16 +68,18 @@ final class ApiBenchmark {
             var others = new Others(node);
             orderer.scheduleAtFixedRate(others::orderAll, 0, BLOCK_MILLIS, TimeUnit.MILLISECONDS);
             offer(actions.subList(0, rate * WARM_SECONDS), clients, rate);
-            Map<String, Long> before = cpuNanosByPool();
+            Map<String, Long> before = byPool(THREADS::getThreadCpuTime);
+ Map<String, Long> bytesBefore = byPool(THREADS::getThreadAllocatedBytes);
             Map<String, Long> ioBefore = ioOfTheDoor();
             long startNanos = System.nanoTime();
             long verified = offer(actions.subList(rate * WARM_SECONDS, actions.size()), clients, rate);
             double seconds = (System.nanoTime() - startNanos) / 1e9;
-            System.out.printf("%d of %d verified in %.1f s; cores:", verified, 2L * rate * MEASURED_SECONDS, seconds);
-            cpuNanosByPool()
-                    .forEach((pool, nanos) ->
-                            System.out.printf(" %s %.3f", pool, (nanos - before.get(pool)) / 1e9 / MEASURED_SECONDS));
-            Map<String, Long> io = ioOfTheDoor();
+            System.out.printf("%d of %d verified in %.1f s; microseconds and bytes allocated for an action and a read:", verified, 2L * rate * MEASURED_SECONDS, seconds);
+            long pairs = (long) rate * MEASURED_SECONDS;
+            Map<String, Long> bytes = byPool(THREADS::getThreadAllocatedBytes);
+            byPool(THREADS::getThreadCpuTime).forEach((pool, nanos) -> System.out.printf(" %s %.1f %d", pool, (nanos - before.getOrDefault(pool, 0L)) / 1e3 / pairs, (bytes.get(pool) - bytesBefore.getOrDefault(pool, 0L)) / pairs));
+
+    Map<String, Long> io = ioOfTheDoor();
             System.out.printf(
                     "; %d writes a second, %d bytes for a receipt and a read%n",
                     (io.get("syscw") - ioBefore.get("syscw")) / MEASURED_SECONDS,
@@ -131,18 +138,19 @@ final class ApiBenchmark {
         return (int) Math.pow(SPACES, random.nextDouble());
     }
 
-    /** Linux's counts for the thread that writes to clients. */
+    /** Linux's counts for the threads that write to clients. */
     private static Map<String, Long> ioOfTheDoor() throws IOException {
-        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+        var sums = new HashMap<String, Long>();
+ try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
                 if (Files.readString(thread.resolve("comm")).startsWith("api-io")) {
-                    return Files.readAllLines(thread.resolve("io")).stream()
+                    Files.readAllLines(thread.resolve("io")).stream()
                             .map(line -> line.split(": ", 2))
-                            .collect(Collectors.toMap(words -> words[0], words -> Long.valueOf(words[1])));
+                            .forEach(words -> sums.merge(words[0], Long.valueOf(words[1]), Long::sum));
                 }
             }
         }
-        throw new IOException("there is no such thread");
+        return sums;
     }
 
     private static long offer(List<Action> actions, List<NodeClient> clients, int rate) {
@@ -168,14 +176,14 @@ final class ApiBenchmark {
         return verified.sum();
     }
 
-    private static Map<String, Long> cpuNanosByPool() {
-        var nanos = new TreeMap<String, Long>();
+    private static Map<String, Long> byPool(LongUnaryOperator ofThread) {
+ var sums = new TreeMap<String, Long>();
         for (Thread thread : Thread.getAllStackTraces().keySet()) {
             String pool = thread.getName().replaceAll("-\\d+", "");
             if (pool.matches("api-.*|signatures|client")) {
-                nanos.merge(pool, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()), Long::sum);
+                sums.merge(pool, ofThread.applyAsLong(thread.threadId()), Long::sum);
             }
         }
-        return nanos;
+        return sums;
     }
 }

@@ -1,5 +1,10 @@
 package coop.tidewater.node.api;
 
+import coop.tidewater.protocol.api.Request;
+import java.util.List;
+import java.util.ArrayList;
+import coop.tidewater.node.api.request.DoorClock;
+import coop.tidewater.node.api.fair.IoThread;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.archive.ArchiveSource;
@@ -59,6 +64,40 @@ class ConnectionLimiterTest {
 
         assertThat(closing.caller.isClosed()).isTrue();
         assertThat(other.isClosed()).isFalse();
+    }
+
+    @Test
+    void anotherThreadsConnectionIsClosedByThatThread() {
+        var otherThread = new HeldThread(new ArrayList<>(), node.clock());
+        Caller older = door.newCaller(door.newLoop(otherThread), InetAddress.getLoopbackAddress(), new ClosingWire());
+        Caller newer = door.newCaller(InetAddress.getLoopbackAddress(), new ClosingWire());
+        older.connected();
+
+        newer.connected();
+        older.ask(List.of(new Request.Tagged(0, new Request.Status())).iterator(), 2 * BUDGET_BYTES);
+        older.update();
+        assertThat(List.of(older, newer)).noneMatch(Caller::isClosed);
+
+        otherThread.tasks.getFirst().run();
+        assertThat(older.isClosed()).isTrue();
+        assertThat(newer.isClosed()).isFalse();
+    }
+
+    private record HeldThread(List<Runnable> tasks, DoorClock clock) implements IoThread {
+        @Override
+        public void post(Runnable task) {
+            tasks.add(task);
+        }
+
+        @Override
+        public void postAfter(long delayNanos, Runnable task) {
+            tasks.add(task);
+        }
+
+        @Override
+        public boolean isCurrent() {
+            return false;
+        }
     }
 
     /** It closes its caller, if it knows one, as soon as it is to read. */

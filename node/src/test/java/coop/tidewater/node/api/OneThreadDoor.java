@@ -1,5 +1,6 @@
 package coop.tidewater.node.api;
 
+import java.util.function.BooleanSupplier;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.node.api.fair.IoThread;
 import coop.tidewater.node.api.privacy.Privacy;
@@ -47,7 +48,11 @@ final class OneThreadDoor implements IoThread {
     }
 
     Caller connect(Wire wire) {
-        Caller caller = door.newCaller(InetAddress.getLoopbackAddress(), wire);
+        return connect(InetAddress.getLoopbackAddress(), wire);
+    }
+
+    Caller connect(InetAddress from, Wire wire) {
+        Caller caller = door.newCaller(from, wire);
         caller.begin(new Conversation(wire, false, Visitor.TRUSTED, _ -> Visitor.TRUSTED));
         caller.connected();
         return caller;
@@ -58,7 +63,11 @@ final class OneThreadDoor implements IoThread {
     }
 
     void runUntilIdle() {
-        while (!tasks.isEmpty()) {
+ runUntil(tasks::isEmpty);
+}
+
+ void runUntil(BooleanSupplier isDone) {
+ while (!isDone.getAsBoolean()) {
             var due = tasks.pollFirstEntry();
             nowNanos = Math.max(nowNanos, due.getKey());
             due.getValue().forEach(Runnable::run);

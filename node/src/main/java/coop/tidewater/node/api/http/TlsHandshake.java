@@ -153,18 +153,16 @@ public final class TlsHandshake extends ChannelInboundHandlerAdapter {
         }
         if (step.reply().length > 0) {
             isAnswered = true;
-            context.write(Unpooled.wrappedBuffer(step.reply()));
+            context.writeAndFlush(Unpooled.wrappedBuffer(step.reply()));
         }
         caller.hold(false);
         if (step.state() == State.GOING_ON) {
             resting.set(engine);
-            context.flush();
         } else {
             SslHandler handler = ApiTls.handlerOf(Objects.requireNonNull(tls), engine);
             context.pipeline().addAfter(context.name(), null, handler);
             context.pipeline().context(handler).fireChannelRead(Unpooled.wrappedBuffer(firstRequest.toByteArray()));
             context.fireChannelRead(Unpooled.wrappedBuffer(received));
-            context.flush(); // Only now, so that the session's tickets can share a packet with the first answer.
             context.pipeline().remove(this);
         }
     }
