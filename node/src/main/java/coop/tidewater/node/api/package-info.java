@@ -3,7 +3,7 @@
  *
  * <pre>
  * privacy/    who is asking, and what they may see
- * request/    a request on its way; Terms says what each kind costs, and who may make it
+ * request/    a request on its way; Terms says what each kind costs, and who may make it, and TrafficClass how it is treated under load
  * fair/       whose turn it is
  * relay/      asking a peer while this node is behind
  * read/       answers from the ledger

@@ -1,8 +1,6 @@
 package coop.tidewater.node.api;
 
 import com.sun.management.ThreadMXBean;
-import java.util.function.LongUnaryOperator;
-import java.util.HashMap;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
 import coop.tidewater.client.Verifier;
@@ -18,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -28,7 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -50,7 +49,7 @@ final class ApiBenchmark {
 
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
- private ApiBenchmark() {}
+    private ApiBenchmark() {}
 
     static void main(String[] arguments) throws IOException {
         int rate = Integer.parseInt(arguments[0]);
@@ -69,17 +68,24 @@ final class ApiBenchmark {
             orderer.scheduleAtFixedRate(others::orderAll, 0, BLOCK_MILLIS, TimeUnit.MILLISECONDS);
             offer(actions.subList(0, rate * WARM_SECONDS), clients, rate);
             Map<String, Long> before = byPool(THREADS::getThreadCpuTime);
- Map<String, Long> bytesBefore = byPool(THREADS::getThreadAllocatedBytes);
+            Map<String, Long> bytesBefore = byPool(THREADS::getThreadAllocatedBytes);
             Map<String, Long> ioBefore = ioOfTheDoor();
             long startNanos = System.nanoTime();
             long verified = offer(actions.subList(rate * WARM_SECONDS, actions.size()), clients, rate);
             double seconds = (System.nanoTime() - startNanos) / 1e9;
-            System.out.printf("%d of %d verified in %.1f s; microseconds and bytes allocated for an action and a read:", verified, 2L * rate * MEASURED_SECONDS, seconds);
+            System.out.printf(
+                    "%d of %d verified in %.1f s; microseconds and bytes allocated for an action and a read:",
+                    verified, 2L * rate * MEASURED_SECONDS, seconds);
             long pairs = (long) rate * MEASURED_SECONDS;
             Map<String, Long> bytes = byPool(THREADS::getThreadAllocatedBytes);
-            byPool(THREADS::getThreadCpuTime).forEach((pool, nanos) -> System.out.printf(" %s %.1f %d", pool, (nanos - before.getOrDefault(pool, 0L)) / 1e3 / pairs, (bytes.get(pool) - bytesBefore.getOrDefault(pool, 0L)) / pairs));
+            byPool(THREADS::getThreadCpuTime)
+                    .forEach((pool, nanos) -> System.out.printf(
+                            " %s %.1f %d",
+                            pool,
+                            (nanos - before.getOrDefault(pool, 0L)) / 1e3 / pairs,
+                            (bytes.get(pool) - bytesBefore.getOrDefault(pool, 0L)) / pairs));
 
-    Map<String, Long> io = ioOfTheDoor();
+            Map<String, Long> io = ioOfTheDoor();
             System.out.printf(
                     "; %d writes a second, %d bytes for a receipt and a read%n",
                     (io.get("syscw") - ioBefore.get("syscw")) / MEASURED_SECONDS,
@@ -141,7 +147,7 @@ final class ApiBenchmark {
     /** Linux's counts for the threads that write to clients. */
     private static Map<String, Long> ioOfTheDoor() throws IOException {
         var sums = new HashMap<String, Long>();
- try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
                 if (Files.readString(thread.resolve("comm")).startsWith("api-io")) {
                     Files.readAllLines(thread.resolve("io")).stream()
@@ -177,7 +183,7 @@ final class ApiBenchmark {
     }
 
     private static Map<String, Long> byPool(LongUnaryOperator ofThread) {
- var sums = new TreeMap<String, Long>();
+        var sums = new TreeMap<String, Long>();
         for (Thread thread : Thread.getAllStackTraces().keySet()) {
             String pool = thread.getName().replaceAll("-\\d+", "");
             if (pool.matches("api-.*|signatures|client")) {

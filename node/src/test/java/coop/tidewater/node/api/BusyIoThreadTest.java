@@ -1,16 +1,17 @@
 package coop.tidewater.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import coop.tidewater.protocol.api.Request;
-import coop.tidewater.protocol.api.Response;
+
 import coop.tidewater.node.api.request.Ticket;
 import coop.tidewater.node.api.session.Caller;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.proof.Query;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import coop.tidewater.protocol.proof.Query;
 
 /** An I/O thread serves its connections in any order while it keeps up. In simulated time, each answer takes it a millisecond. */
 class BusyIoThreadTest {
@@ -39,7 +40,10 @@ class BusyIoThreadTest {
         Reader(OneThreadDoor door, String address) {
             this.door = door;
             Caller caller = door.connect(InetAddress.ofLiteral(address), this);
-            caller.ask(List.of(new Request.Tagged(0, new Request.Read(new Query.OfAccount(0), 0))).iterator(), 0);
+            caller.ask(
+                    List.of(new Request.Tagged(0, new Request.Read(new Query.OfAccount(0), 0)))
+                            .iterator(),
+                    0);
             caller.update();
         }
 

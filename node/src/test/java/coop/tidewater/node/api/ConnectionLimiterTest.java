@@ -1,23 +1,23 @@
 package coop.tidewater.node.api;
 
-import coop.tidewater.protocol.api.Request;
-import java.util.List;
-import java.util.ArrayList;
-import coop.tidewater.node.api.request.DoorClock;
-import coop.tidewater.node.api.fair.IoThread;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.archive.ArchiveSource;
+import coop.tidewater.node.api.fair.IoThread;
 import coop.tidewater.node.api.http.NettyThread;
 import coop.tidewater.node.api.privacy.Privacy;
+import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.api.session.Caller;
 import coop.tidewater.node.api.session.ClientDoor;
 import coop.tidewater.node.api.session.ClientWire;
+import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

@@ -1,18 +1,19 @@
 package coop.tidewater.node.api;
 
-import io.netty.handler.ssl.SslHandler;
 import static org.assertj.core.api.Assertions.assertThat;
-import coop.tidewater.protocol.api.Response;
+
 import coop.tidewater.node.api.fair.FairScheduler;
 import coop.tidewater.node.api.http.ApiTls;
 import coop.tidewater.node.api.http.TlsHandshake;
 import coop.tidewater.node.api.request.Ticket;
-import io.netty.buffer.ByteBufAllocator;
+import coop.tidewater.protocol.api.Response;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;

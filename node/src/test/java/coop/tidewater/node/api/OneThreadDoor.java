@@ -1,6 +1,5 @@
 package coop.tidewater.node.api;
 
-import java.util.function.BooleanSupplier;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.node.api.fair.IoThread;
 import coop.tidewater.node.api.privacy.Privacy;
@@ -22,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** A real door whose work is all done by one thread, in simulated time. */
 final class OneThreadDoor implements IoThread {
@@ -63,11 +63,11 @@ final class OneThreadDoor implements IoThread {
     }
 
     void runUntilIdle() {
- runUntil(tasks::isEmpty);
-}
+        runUntil(tasks::isEmpty);
+    }
 
- void runUntil(BooleanSupplier isDone) {
- while (!isDone.getAsBoolean()) {
+    void runUntil(BooleanSupplier isDone) {
+        while (!isDone.getAsBoolean()) {
             var due = tasks.pollFirstEntry();
             nowNanos = Math.max(nowNanos, due.getKey());
             due.getValue().forEach(Runnable::run);
