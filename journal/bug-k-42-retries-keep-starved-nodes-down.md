@@ -31,3 +31,7 @@ There the runner itself had fallen behind with its retries, and left the answers
 In [886](886-one-node-of-300-on-a-starved-host.md) the node had cores to spare and the runner called itself a bottleneck, as in the worse runs. Both stay open, and only [k-53](bug-k-53-a-receipt-for-each-copy.md) has a test.
 
 **A wrong guess** was that the refusals themselves are the unsent bytes. Each takes about eight.
+
+**Version 4.** While a gateway has left answers unread for half a second, [a copy of a read is refused](v4-the-client-api.md#one-table-and-copies), in eight bytes where its proof takes a thousand.
+`andForTenSeconds` had to be rewritten, since no node could pass it: all its reads were the same bytes, it never let the node see that anything was unread, and a refusal took its gateway as long as a proof.
+It now has distinct reads, reports what is unread, and counts bytes. Only a value ends a read, where any answer did. Its rates, stall and limit are the same, and it was seen to fail without the fix.

@@ -1,6 +1,6 @@
 # k-63: A stall starts a storm of TLS handshakes that lasts as long as the load
 
-Open. **Found by** the benchmarks ([433](433-hedges-that-keep-up-a-queue.md)).
+Mended in version 4, as the last paragraph says. **Found by** the benchmarks ([433](433-hedges-that-keep-up-a-queue.md)).
 
 **Reproduced.** Four real nodes with 0.75 of a core each, `phones.json` with 50,000 members and the library, at 300 and then 500 actions a second. The cold start was stall enough: they never got beyond 230 a second.
 No run showed what those nodes can carry without a storm.
@@ -28,3 +28,6 @@ At 100 devices a second the median wait was about 50 ms. After a pause of 5 s it
 The handshakes' threads have a low priority, so on one core the I/O thread may have starved them. That was not shown.
 
 **Test.** `HandshakeStormTest.andOneOfFiveSeconds`, expected to fail. It has the real door's queues in simulated time, and requests in place of TLS.
+
+**Fix.** There were two causes, and the trials above removed one at a time or starved the runner. [What has begun now goes first](v4-the-client-api.md#handshakes), and the handshakes' threads have the usual priority.
+The test passes unchanged, and `HandshakeOrderTest` has real handshakes. It was seen to fail without the weights.
