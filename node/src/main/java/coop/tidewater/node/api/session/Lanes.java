@@ -36,11 +36,18 @@ final class Lanes {
         final TrafficClass trafficClass;
         final Destination destination;
         final Queue<Ticket> queue = new ArrayDeque<>(1);
+        /** They have had their wait already, outside the lane. */
+        final Queue<Ticket> overdue = new ArrayDeque<>(0);
+
         int turns;
 
         Lane(TrafficClass trafficClass, Destination destination) {
             this.trafficClass = trafficClass;
             this.destination = destination;
+        }
+
+        int size() {
+            return overdue.size() + queue.size();
         }
     }
 
@@ -60,11 +67,11 @@ final class Lanes {
 
     /** False if its lane is full. */
     boolean offer(TrafficClass trafficClass, Ticket ticket) {
-        Lane lane = laneOf(trafficClass);
-        if (lane.queue.size() >= trafficClass.mostWaiting()) {
+        Lane lane = laneOf(trafficClass == TrafficClass.OVERDUE_RETRY ? TrafficClass.ACTION : trafficClass);
+        if (lane.size() >= trafficClass.mostWaiting()) {
             return false;
         }
-        lane.queue.add(ticket);
+        (trafficClass == TrafficClass.OVERDUE_RETRY ? lane.overdue : lane.queue).add(ticket);
         waiting++;
         if (trafficClass.pool == Pool.INTAKE) {
             waitingActions++;
@@ -117,20 +124,20 @@ final class Lanes {
     /** Turns are charged when they end, so a stranger with several would have had them all before it owed anything. */
     private boolean mayAskForTurn(Lane lane) {
         Destination to = lane.destination;
-        return !lane.queue.isEmpty()
+        return lane.size() > 0
                 && (lane.turns < to.turnsAtOnce
                         || (lane.turns < to.hubsTurnsAtOnce
-                                && lane.queue.size() >= to.requestsPerTurn
+                                && lane.size() >= to.requestsPerTurn
                                 && source.rank() == Source.Rank.HUB));
     }
 
     private void askForTurn(Lane lane) {
         Destination to = lane.destination;
-        int count = Math.min(lane.queue.size(), to.requestsPerTurn);
+        int count = Math.min(lane.size(), to.requestsPerTurn);
         int actions = lane.trafficClass.pool == Pool.INTAKE ? count : 0;
         var turn = new ArrayList<Ticket>(count);
         while (turn.size() < count) {
-            turn.add(lane.queue.remove());
+            turn.add((lane.overdue.isEmpty() ? lane.queue : lane.overdue).remove());
         }
         lane.turns++;
         waiting -= count;
@@ -144,7 +151,7 @@ final class Lanes {
 
     /** For good. */
     void clear() {
-        lanes.forEach(lane -> lane.queue.clear());
+        lanes.clear();
         waiting = 0;
     }
 }
