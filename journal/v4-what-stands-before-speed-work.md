@@ -3,13 +3,13 @@
 No speed work begins while a known loss or wrong answer has a fix left to make. Causes 1 to 5, 7, 8 and 10 of the closed list now have
 their mechanisms, and so have the page's items 1 to 14. This entry lists what they left, so that a green CI is not taken for that gate.
 
-## Wrong answers with a fix left
+## Wrong answers that had a fix left
 
-| What | Test | The next thing to try |
+| What | Test | What became of it |
 |---|---|---|
 | After two rescues from one backup, or over 1,000 lost accounts, a number in an old sheet paid a stranger | `RenumberedTest`, passes | Mended: [accounts are numbered in series](v4-numbers-in-series.md) |
 | A period that backups could restore stayed unreadable behind eight that were lost for good | `LostPeriodsTest` | Mended: [the seats choose what to try](v4-lost-periods-wait-for-nobody.md) |
-| Mended: a landlord's arrears listed months after a delayed motion had stopped the rent | `OwedOrPaidTest`, `DuesTest` | [The landlord's tree has the pending stop](v4-a-stop-that-no-action-brings.md) |
+| A landlord's arrears listed months after a delayed motion had stopped the rent | `OwedOrPaidTest`, `DuesTest` | Mended: [the landlord's tree has the pending stop](v4-a-stop-that-no-action-brings.md) |
 | A voter outside a private space cannot read their own poll, and so cannot replace a ballot by the command. An elector sees a few members' numbers | `PrivateDoorTest`, `PollCommandsTest` | Mended, by [compartments](v4-compartments.md) |
 | A recovery, a treasury's key and a key that is voted out are not checked for closed posts that only they open | `KeysThatHaveLeftTest` | Mended: [the new key takes over](v4-keys-that-have-left.md) |
 | Two devices can open one poll twice | `MembersVotesTest` | Mended: [the ledger refuses the second](v4-one-poll-from-two-devices.md) |
