@@ -353,6 +353,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [A window at the gateway](v4-a-window-at-the-gateway.md) Excess waits at the client, in turns between accounts, and only evidence causes a copy
 - [The client API](v4-the-client-api.md) Several I/O threads, one table of classes, copies, handshakes, and what a request costs
 - [The ledger's costs](v4-the-ledgers-costs.md) A fetched block's certificate waits for the disk, and the writer goes on; the frozen rules; the upgrade's pass
+- [Trying rents](v4-trying-rents.md) A model of days, a held rent that could not be confirmed, and rents in JSON
 - [A quicker command](v4-a-quicker-command.md) A second name set up every subcommand, and what caches and compilers gain
 - [Operation](v4-faults-in-operation.md) A stuck log, redialling, a small MTU, BBR, disks, memory limits, and jblst
 - [bug](bug-v4-notifications-came-back-on.md) Notifications came back on after they were turned off

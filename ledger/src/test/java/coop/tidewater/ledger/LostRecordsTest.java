@@ -10,12 +10,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.claim.RentChange;
+import coop.tidewater.protocol.claim.RentOffer;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.List;
@@ -275,7 +278,9 @@ class LostRecordsTest extends TenantAndLandlord {
         assertThat(List.of(grant("Gas", 1, FEBRUARY), byHand(1, "Gas"))).containsOnly(DONE);
         upgrade();
 
-        assertThat(byHand(30, "Rent")).isEqualTo(CANNOT_TELL);
+        assertThat(List.of(byHand(30, "Rent"), grant("Rent", 30, JANUARY))).containsOnly(CANNOT_TELL);
+        var offer = RentChange.offer(TENANT, new RentOffer("Rent", 30, 0, Claim.LAST_DAY));
+        assertThat(perform(LANDLORD, new ChangeRent(LANDLORD, offer))).isEqualTo(Verdict.NOT_DUE);
         passDays(1);
         assertThat(byHand(1, "Eggs")).isEqualTo(DONE);
     }

@@ -16,14 +16,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.ChangeRent;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.claim.Rent;
 import coop.tidewater.protocol.claim.RentChange;
 import coop.tidewater.protocol.claim.RentOffer;
 import coop.tidewater.protocol.quota.Quota;
@@ -251,6 +254,22 @@ class StatedRentsTest extends TenantAndLandlord {
         collect(30, JANUARY);
 
         assertThat(byLandlord(RentChange.offer(TENANT, TERMS))).isEqualTo(CLAIM_EXISTS);
+    }
+
+    @Test
+    void aHeldRentCanBeConfirmedHoweverOftenItsLandlordHasChangedIt() {
+        grant("Rent", 30, JANUARY);
+        for (int change = 1; change < Rent.MAX_STEPS; change++) {
+            byLandlord(RentChange.amend(TENANT, "Rent", 30 - change, 10 * change));
+        }
+        byLandlord(RentChange.end(TENANT, "Rent", 200));
+        perform(TENANT, new Operation.AddKey(NewKey.forRotation(FRESH, TENANT)));
+        vote(new Motion.Revoke(Town.keyOf(TENANT).publicKey()));
+
+        assertThat(withFreshKey(
+                        new Motion.Grant(new Mandate.Monthly(FRESH.publicKey(), "Rent", LANDLORD, 30, JANUARY))))
+                .contains(DONE);
+        assertThat(collect(28, JANUARY)).isEqualTo(DONE);
     }
 
     private void agree(RentOffer terms, long ceiling) {

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.node.api.json.Http;
 import coop.tidewater.node.api.json.Json;
+import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -13,6 +17,8 @@ import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.ReplyDeltas;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.claim.RentChange;
+import coop.tidewater.protocol.claim.RentOffer;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Query;
@@ -24,6 +30,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -34,6 +41,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -232,6 +240,46 @@ class HttpTest extends OverHttp {
         assertFits(json(get("/nowhere").body()), document.at("/components/schemas/Problem"), document);
         assertThat(get("/metrics").body()).contains("commons_api_reads_total 13.0");
         assertThat(get("/").body()).contains("Commons Ledger");
+    }
+
+    @Test
+    void bothPartiesListARentAtItsAmountThoughItsCollectionIsStopped() {
+        var terms = new RentOffer("Rent", 50, 21, 89);
+        node.order(List.of(node.sign(0, new ChangeRent(0, RentChange.offer(1, terms)))));
+        node.order(List.of(node.sign(1, new ChangeRent(1, RentChange.accept(0, terms, 60)))));
+        node.order(List.of(node.sign(1, new Operation.Vote(1, new Motion.Cancel("Rent")))));
+        JsonNode document = json(get("/openapi.json").body());
+
+        for (String path : List.of("/v1/accounts/0/rents", "/v1/accounts/1/rents-owed")) {
+            JsonNode list = json(get(path).body());
+            assertThat(list.at("/value/entries/0/steps")).isEqualTo(json("""
+                    [{"from": "1970-01-22", "amount": 50}, {"from": "1970-04-01", "amount": 0}]"""));
+            assertThat(list.at("/value/entries/0").toString())
+                    .contains("\"ceiling\":60", "\"stated\":true", "\"collecting\":\"stopped\"");
+            assertFits(list, document.at("/components/responses/RentList/content/application~1json/schema"), document);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "v4-trying-rents: the list is the landlord's tree as it was last written",
+            withExceptions = AssertionError.class)
+    void aMandateThatADelayedMotionHasEndedLeavesTheListOfTenants() {
+        var key = ScriptedNode.KEY.publicKey();
+        List<Board.Trustee> trustees = List.of(
+                new Board.Trustee(2, key),
+                new Board.Trustee(8, ScriptedNode.operatorKey(0).publicKey()));
+        for (Motion motion : List.of(
+                new Motion.Appoint(Board.ofGuardians(trustees, 2, Duration.ofSeconds(1))),
+                new Motion.Grant(new Mandate.Monthly(key, "Rent", 0, 30, 0)),
+                new Motion.Appoint(Board.ofOfficers(trustees, 2)))) {
+            node.order(List.of(node.sign(1, new Operation.Vote(1, motion))));
+        }
+        node.timeMillis += 2_000;
+        node.order(List.of(node.payment(2)));
+
+        assertThat(json(get("/v1/accounts/0/tenants").body()).at("/value/entries"))
+                .isEmpty();
     }
 
     private static void assertFits(JsonNode value, JsonNode schema, JsonNode document) {

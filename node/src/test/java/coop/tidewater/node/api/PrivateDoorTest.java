@@ -136,6 +136,8 @@ class PrivateDoorTest {
                 "accounts/0/readers",
                 "accounts/0/tenants",
                 "accounts/0/accepted-tenants",
+                "accounts/0/rents",
+                "accounts/0/rents-owed",
                 "accounts/0/wards",
                 "accounts/0",
                 "accounts/0/statement",

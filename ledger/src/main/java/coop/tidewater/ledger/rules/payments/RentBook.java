@@ -181,7 +181,15 @@ public record RentBook(Records records, Trees trees, Meter meter, ClaimBook clai
     public boolean hasPlaceFor(long tenant, Mandate.Monthly granted) {
         return recorded(tenant, ClaimKey.of(granted.recipient(), granted.name(), 0))
                 .filter(rent -> !rent.isStated() && rent.steps().size() > Rent.MAX_STEPS)
+                .filter(rent -> !isMerelyConfirmedBy(granted, rent))
                 .isEmpty();
+    }
+
+    /** That adds no step, unless it skips months. */
+    private static boolean isMerelyConfirmedBy(Mandate.Monthly granted, Rent rent) {
+        return rent.collecting() != Collecting.STOPPED
+                && rent.ceiling() == granted.amount()
+                && rent.without(rent.firmMonths(), granted.nextMonth()).equals(rent);
     }
 
     /** What the rents whose mandates end may cost from then on. Whatever replaces a mandate must leave them that much of its room. */

@@ -7,6 +7,7 @@ import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.claim.Rent;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.WholePost;
@@ -81,7 +82,7 @@ final class JsonRecords {
         };
     }
 
-    /** Of a list by account, or of claims. */
+    /** Of a list by account, of claims or of rents. */
     private static ObjectNode range(Entries.Range<?, ?> range) {
         return Json.object()
                 .put(
@@ -96,7 +97,9 @@ final class JsonRecords {
                         Json.array(
                                 range.entries(),
                                 entry -> entry.getKey() instanceof ClaimKey key
-                                        ? claim(key, (Claim) entry.getValue())
+                                        ? entry.getValue() instanceof Rent rent
+                                                ? terms(key, rent)
+                                                : claim(key, (Claim) entry.getValue())
                                         : entry((Long) entry.getKey(), entry.getValue())));
     }
 
@@ -113,6 +116,30 @@ final class JsonRecords {
                 .put("consent", Json.slug(claim.consent()))
                 .put("day", LocalDate.ofEpochDay(claim.day()).toString())
                 .put("secret", claim.secret());
+    }
+
+    private static ObjectNode terms(ClaimKey key, Rent rent) {
+        return Json.object()
+                .put("account", AccountName.of(key.party()))
+                .put("name", rent.name())
+                .put("ceiling", rent.ceiling())
+                .put("stated", rent.isStated())
+                .put("collecting", Json.slug(rent.collecting()))
+                .put(
+                        "unconfirmedFrom",
+                        rent.isStated() || rent.isOver() || rent.collecting() != Rent.Collecting.HELD
+                                ? null
+                                : Months.named(Math.max(rent.firmMonths(), rent.nextMonth()))
+                                        .toString())
+                .set(
+                        "steps",
+                        Json.array(
+                                rent.steps(),
+                                step -> Json.object()
+                                        .put(
+                                                "from",
+                                                LocalDate.ofEpochDay(step.day()).toString())
+                                        .put("amount", step.amount())));
     }
 
     private static ObjectNode entry(long account, Object value) {

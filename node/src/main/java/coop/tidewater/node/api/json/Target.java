@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.node.api.read.OpenBlock;
 import coop.tidewater.protocol.api.Request;
-import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.poll.PollKey;
@@ -94,7 +93,7 @@ public final class Target {
                 new Query.OfEntries<>(Sorts.VOTERS, space, RollPage.keyOf(required("roll"), firstAccount()), pages));
     }
 
-    private Request claims(Sort<ClaimKey, Claim> sort, long owner) {
+    private Request claims(Sort<ClaimKey, ?> sort, long owner) {
         return list(
                 sort,
                 owner,
@@ -154,6 +153,8 @@ public final class Target {
                     case "accounts/*/offers" -> claims(Sorts.OFFERS, account(name));
                     case "accounts/*/settled" -> claims(Sorts.SETTLED, account(name));
                     case "accounts/*/paid" -> claims(Sorts.PAID, account(name));
+                    case "accounts/*/rents" -> claims(Sorts.RENTS, account(name));
+                    case "accounts/*/rents-owed" -> claims(Sorts.RENTS_OWED, account(name));
                     case "accounts/*/wards" -> list(Sorts.WARDS, account(name));
                     case "governance" -> read(new Query.OfGovernance());
                     case "receipts/*" -> new Request.FetchReceipt(Hash.fromHex(name));
