@@ -16,6 +16,8 @@ Each is `lab/outside/outside.js run`, but for the overload. No answer was unprov
 | `d22710d7` | `--seed 52008 --nodes 4 --seconds 75 --rate 30 --trial twins,distance,json,library` | Slow links, splits, an empty disk, a kill | 5,529 | 31 of 31, at the second try: see below |
 | `d22710d7` | `bench` on four nodes, with `overload.json` cut to 60 s at 16,000 a second | Over four times what they took | 1,027,232 | No wrong answer. 379,904 actions were given up, and the generator was a bottleneck |
 | `bedff352` | `--seed 53000 --nodes 4 --seconds 60 --rate 20`, with gateways | Pauses, splits, kills, cuts, swallowed connections | 16,634 | 27 of 27 |
+| `320d9514` | `lab/outside/ci` | An empty disk, all killed, a deaf node, flapping links | 7,262 | 25 of 25, and all 115 plants caught |
+| `320d9514` | `--seed 53405 --nodes 7 --seconds 110 --rate 150 --trial twins,distance`, `--only` seven kinds | A kill, slow links, power lost everywhere, an empty disk, a cut, all killed | 13,658 | 27 of 27 |
 
 **Twins.** The new trial sends a good action, and right behind it one twin for each of its bytes, with a bit of that byte flipped. It also sends four true copies on each of six connections, which use the same tags.
 No twin got a receipt or a position. Each receipt was for the action that its tag had carried, and no connection had all of its copies left to an earlier request. It sends only transfers.
