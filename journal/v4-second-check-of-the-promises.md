@@ -18,6 +18,9 @@ Each is `lab/outside/outside.js run`, but for the overload. No answer was unprov
 | `bedff352` | `--seed 53000 --nodes 4 --seconds 60 --rate 20`, with gateways | Pauses, splits, kills, cuts, swallowed connections | 16,634 | 27 of 27 |
 | `320d9514` | `lab/outside/ci` | An empty disk, all killed, a deaf node, flapping links | 7,262 | 25 of 25, and all 115 plants caught |
 | `320d9514` | `--seed 53405 --nodes 7 --seconds 110 --rate 150 --trial twins,distance`, `--only` seven kinds | A kill, slow links, power lost everywhere, an empty disk, a cut, all killed | 13,658 | 27 of 27 |
+| `0ff4aba3` | `--seed 53900 --nodes 7 --seconds 35 --rate 150 --trial twins --only 'pause,cut off,kill'` | Two of each | 8,675 | 27 of 27 |
+
+A fix after `0ff4aba3` needs the check again. The upgrade was run only at `d22710d7`.
 
 **Twins.** The new trial sends a good action, and right behind it one twin for each of its bytes, with a bit of that byte flipped. It also sends four true copies on each of six connections, which use the same tags.
 No twin got a receipt or a position. Each receipt was for the action that its tag had carried, and no connection had all of its copies left to an earlier request. It sends only transfers.
@@ -44,6 +47,8 @@ With 150 s of patience, all 18,794 actions of the Java library and all 10,412 of
 |---|---|---|
 | The arithmetic, gathered and remembered signatures | 11 to 15 but for the command, 17 to 19: only what its owner signed, and once | Kept. Rare edge cases of the arithmetic rest on its own tests |
 | I/O threads, copies | 20 to 24, 26, and 25 but for its 30 s; 54 to 56 under the recorder's floods | Kept. TLS and its handshakes were not checked |
+| | 350 | Kept as to second receipts. Its goodput was not checked, since the generator was a bottleneck |
+| Handshakes, warming up | 351, 352 | Not checked: no run had TLS, or timed a start |
 | Shunning, rations, shared syncs | 1 to 9, 27 to 29, 31, 34 to 36, 40, 42 | Kept. Losses of power are emulated. 59 to 62 need 300 nodes |
 | Coding of history | 45 to 47, 49, the archive in 52, 76 | Kept. No shard was damaged |
 | The upgrade | 263, from version 3 | Kept. Data of versions 1 and 2 was not opened |
