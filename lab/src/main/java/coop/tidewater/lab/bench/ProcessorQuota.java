@@ -26,18 +26,20 @@ final class ProcessorQuota implements AutoCloseable {
     ProcessorQuota(ProcessHandle process, double cores) throws IOException {
         this.process = process;
         allowanceNanos = Math.round(cores * PERIOD.toNanos());
-        String signalling = "while read signal; do kill -$signal $0; done; kill -CONT $0";
+        long usedBeforeNanos = usedNanos();
+        // It begins stopped, since on a busy machine the thread may take several periods to get going.
+        String signalling = "kill -STOP $0; while read signal; do kill -$signal $0; done; kill -CONT $0";
         shell = new ProcessBuilder("sh", "-c", signalling, String.valueOf(process.pid()))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
-        thread = Thread.ofPlatform().name("throttle").daemon().start(this::hold);
+        thread = Thread.ofPlatform().name("throttle").daemon().start(() -> hold(usedBeforeNanos));
     }
 
-    private void hold() {
+    private void hold(long usedBeforeNanos) {
         try (Writer signals = shell.outputWriter();
                 var _ = Niceness.goAhead()) {
-            long limitNanos = usedNanos();
-            boolean isStopped = false;
+            long limitNanos = usedBeforeNanos;
+            boolean isStopped = true;
             for (long endNanos = System.nanoTime(); process.isAlive(); Thread.sleep(LOOK)) {
                 long usedNanos = usedNanos();
                 if (System.nanoTime() >= endNanos) {
