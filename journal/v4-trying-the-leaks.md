@@ -50,5 +50,7 @@ database and stores texts, which were then never cleared. Now each start clears 
 
 - A program whose own key leaves must call `handOverForGood` before `strandedBy`, as the page and the command do.
 - A leaver gives only what the device at hand opens, and only to eight members, who might all be hostile.
-- A mirror's first start without `--texts` clears texts for good if the network has let them go. The changelog now says to add the option first.
+- Mended since: a mirror's first start without `--texts` cleared texts, for good if the network had let them go. A warning in the changelog was
+  no fix, and refusing to start would have stopped its webhooks. Now a database that has texts keeps storing them until `--no-texts`, at the
+  price that an older mirror's log keeps leaking until its operator chooses. `MirrorTest` failed without that. The mend had no second tester.
 - Not tried: more than one group of 32 cards, the old proof's end after 180 days, and forged shares of sealed references. The node with the empty disk was not seen to take a snapshot.

@@ -335,7 +335,8 @@ class MirrorNoticesTest {
                 var notifier = new Notifier(client, wallet.path(), List.of(), Optional.empty(), _ -> {})) {
             // As if it were killed just after its first start.
             var database = new DatabaseAddress.Sqlite(network.folder.resolve("new.db"));
-            var _ = new Mirror(new Mirror.Setup(client, new MirrorScope.OfCoop(0), database, false, notifier, _ -> {}));
+            var _ = new Mirror(
+                    new Mirror.Setup(client, new MirrorScope.OfCoop(0), database, Optional.empty(), notifier, _ -> {}));
             network.succeeds("pay carol 3 --reference Early --public --as alice");
             network.succeeds("mirror --coop 0 --as operator0 --once --to @new.db --webhook " + hook.origin);
             assertThat(hook.calls).map(Called::text).anyMatch(text -> text.contains("Early"));

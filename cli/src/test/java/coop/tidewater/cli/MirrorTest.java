@@ -128,6 +128,9 @@ class MirrorTest {
             assertThat(tables.rows(texts)).containsExactly("kept", "regretted");
 
             network.succeeds(commandWithoutTexts(tables) + " --once");
+            assertThat(tables.rows(texts)).as("nobody has asked to clear them").containsExactly("kept", "regretted");
+
+            network.succeeds(commandWithoutTexts(tables) + " --once --no-texts");
             assertThat(tables.rows(texts)).containsExactly("null", "null");
             network.succeeds("space erase 1 --as alice");
             network.succeeds("space post 0 later --as alice");

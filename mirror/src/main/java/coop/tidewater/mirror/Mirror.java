@@ -8,6 +8,7 @@ import coop.tidewater.mirror.sql.DatabaseAddress;
 import coop.tidewater.mirror.sql.DatabaseException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -20,19 +21,20 @@ public final class Mirror {
     private static final Duration RECONNECT_DELAY = Duration.ofSeconds(2);
 
     /**
-     * @param wantsTexts whether posts' texts are stored even in a database that cannot wholly erase them
+     * @param wantsTexts whether posts' texts are stored even in a database that cannot wholly erase them. If it is empty,
+     *     such a database goes on storing them only if it has some
      * @param onTrouble hears, on any thread, of what has failed and will be tried again
      */
     public record Setup(
             LedgerClient client,
             MirrorScope scope,
             DatabaseAddress database,
-            boolean wantsTexts,
+            Optional<Boolean> wantsTexts,
             Notifier notifier,
             Consumer<Exception> onTrouble) {
         /** No client can overwrite PostgreSQL's write-ahead log. */
-        boolean keepsTexts() {
-            return wantsTexts || database instanceof DatabaseAddress.Sqlite;
+        Optional<Boolean> keepsTexts() {
+            return database instanceof DatabaseAddress.Sqlite ? Optional.of(true) : wantsTexts;
         }
     }
 

@@ -34,12 +34,12 @@ final class SpaceRows {
     /** By space. All up to that post are written, or asked for. */
     private final Map<Long, Long> newestPosts = new HashMap<>();
 
-    SpaceRows(LedgerClient client, Database database, RefreshQueue refreshes, boolean keepsTexts) {
-        this.keepsTexts = keepsTexts;
+    SpaceRows(LedgerClient client, Database database, RefreshQueue refreshes, Optional<Boolean> keepsTexts) {
+        this.keepsTexts = keepsTexts.orElseGet(() -> hasBeenKeepingTexts(database));
         this.client = client;
         this.database = database;
         this.refreshes = refreshes;
-        if (keepsTexts) {
+        if (this.keepsTexts) {
             fetchTextsThatWereLeftOut();
         } else {
             leaveTextsOut();
@@ -49,6 +49,15 @@ final class SpaceRows {
                         row -> Map.entry(row.getLong(1), row.getLong(2)),
                         Post.NONE)
                 .forEach(row -> newestPosts.put(row.getKey(), row.getValue()));
+    }
+
+    /** The network may have let those texts go, so they are cleared only when somebody asks. */
+    private static boolean hasBeenKeepingTexts(Database database) {
+        return !database.select(
+                        "select post from posts where text is not null and not exists (select 1 from erasures where post = ?) limit 1",
+                        row -> row.getLong(1),
+                        ALL_TEXTS)
+                .isEmpty();
     }
 
     /** At each start, since an older release stores texts whatever the mark says. */

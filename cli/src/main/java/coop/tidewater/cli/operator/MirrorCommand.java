@@ -67,14 +67,14 @@ public final class MirrorCommand implements Task {
                     "The key that reads a private network. For a co-op, one in your node's trusted-readers, or an operator's.")
     private @Nullable String reader;
 
-    // Lets SQL search posts in PostgreSQL. It is off because the server's write-ahead log keeps a text after its author
-    // has
-    // erased it. Turn it on if your members accept that. Journal bug-k-94.
+    // Lets SQL search posts in PostgreSQL. It is off because the server's write-ahead log keeps a text after its
+    // author has erased it. Turn it on if your members accept that. Journal bug-k-94.
     @Option(
             names = "--texts",
+            negatable = true,
             description =
-                    "Store posts' texts in PostgreSQL too, whose log can keep them after an erasure. SQLite always has them.")
-    private boolean wantsTexts;
+                    "Store posts' texts in PostgreSQL, whose log can keep them after an erasure, or clear them (default: only if it has some). SQLite always has them.")
+    private @Nullable Boolean wantsTexts;
 
     @Option(names = "--once", description = "Catch up, and exit.")
     private boolean isOnce;
@@ -139,7 +139,8 @@ public final class MirrorCommand implements Task {
                 session.card(0); // Fails if the nodes prove only old answers.
             }
             var mirror = new Mirror(
-                    new Mirror.Setup(session.client(), scope, database, wantsTexts, notifier, this::note),
+                    new Mirror.Setup(
+                            session.client(), scope, database, Optional.ofNullable(wantsTexts), notifier, this::note),
                     forgetsWebhooks);
             mirror.absentWebhooks()
                     .forEach(name -> home.warn("the calls of the webhook " + name
