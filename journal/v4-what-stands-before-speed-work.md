@@ -23,9 +23,9 @@ Version 3's libraries also show a delay as ended too early after a stall. No lat
 
 | Check | Wanted | Run |
 |---|---|---|
-| Fresh disasters | 2,000 | 600, of which 100 since actions name their history |
-| Fresh seeds | 20,000 | None. CI's 1,000 are fixed |
-| The model of debts, rewritten from the guide by somebody who has not read the rules | 10,000 seeds | The rules' author extended the old model. Its 20,000 seeds ran before the last fixes |
+| Fresh disasters | 2,000 | About 670, of which 36 since fetched blocks share their syncs |
+| Fresh seeds | 20,000 | 20,000 from 41,000,001 passed at 53788f1b, before the replica's pacing changed. 100 since |
+| The model of debts, rewritten from the guide by somebody who has not read the rules | 10,000 seeds | [For rents alone](v4-trying-rents.md), on 10,000. Other debts have only their author's model |
 | The upgrade's pass over ten million accounts | Timed | No |
 | The frozen rules under the peak, before the vote | No pause | Only at small loads. A transfer costs 2.7 to 3.8 µs there, against 1.3, and admission decodes twice |
 | `./commons test` on four cores, and CI on a fresh machine | Run | No |
