@@ -17,6 +17,9 @@ their mechanisms, and so have the page's items 1 to 14. This entry lists what th
 | A row could repeat a request that was paid under version 1 (k-17) | `Version1NetworksTest`, `version-1.test.ts` | Mended: [the libraries search the statement](v4-a-row-after-version-1.md). The ledger cannot know |
 | Paying by hand and confirming a link in the same second could pay twice | `TwoDevicesTest`, `once.test.ts` | Mended: [both take the same number](v4-by-hand-and-by-link-at-once.md). A device with another action outstanding is a stated limit |
 
+Speed work began once these rows were mended. Trying them then found more, of which the losses are mended ([keys](v4-trying-the-gate.md),
+[grants](v4-trying-the-leaks.md)). One wrong answer is open: JSON's `/tenants` [can list a mandate that has ended](v4-trying-rents.md#open).
+
 Version 3's libraries also show a delay as ended too early after a stall. No later release can mend those, so the changelog says to upgrade them.
 
 ## Checks that are owed
@@ -26,8 +29,8 @@ Version 3's libraries also show a delay as ended too early after a stall. No lat
 | Fresh disasters | 2,000 | About 670, of which 36 since fetched blocks share their syncs |
 | Fresh seeds | 20,000 | 20,000 from 41,000,001 passed at 53788f1b, before the replica's pacing changed. 100 since |
 | The model of debts, rewritten from the guide by somebody who has not read the rules | 10,000 seeds | [For rents alone](v4-trying-rents.md), on 10,000. Other debts have only their author's model |
-| The upgrade's pass over ten million accounts | Timed | No |
-| The frozen rules under the peak, before the vote | No pause | Only at small loads. A transfer costs 2.7 to 3.8 µs there, against 1.3, and admission decodes twice |
+| The upgrade's pass over ten million accounts | Timed | 1.3 s on two cores, [without guardians or many roles](v4-the-ledgers-costs.md) |
+| The frozen rules under the peak, before the vote | No pause | The ledger alone takes 11 to 12 µs an action there, against 9 to 10. Real nodes ran only at small loads |
 | `./commons test` on four cores, and CI on a fresh machine | Run | No |
 
 ## What went against the aims
