@@ -121,8 +121,8 @@ class UpgradeTest {
                 """.formatted(LATER));
         String link = patch(
                 "node/src/main/java/coop/tidewater/node/net/Link.java",
-                "outgoing.add(frame);",
-                "outgoing.add(inverted(frame, Integer.BYTES));",
+                "private void write(byte[] frame, boolean isSlice) {",
+                "private void write(byte[] plain, boolean isSlice) { byte[] frame = inverted(plain, Integer.BYTES);",
                 "private void receive(byte[] frame) {",
                 """
                 private byte[] inverted(byte[] frame, int from) {
