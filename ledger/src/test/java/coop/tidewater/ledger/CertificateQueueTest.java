@@ -98,6 +98,21 @@ class CertificateQueueTest {
         assertThat(shown).isEmpty();
     }
 
+    /** The first sync may end just after the writer has found it under way, and before the writer asks whether to start another. */
+    @Test
+    void aSyncThatBeganBeforeABlockWasShownDoesNotTakeBackThatItIsDurable() {
+        diskThread = diskSteps::add;
+        fetch();
+        finishDiskSteps();
+        follower.startSync(() -> {});
+        queue.certifyReady();
+        assertThat(follower.durable().header().height()).isOne();
+
+        finishDiskSteps();
+
+        assertThat(follower.durable().header().height()).isOne();
+    }
+
     /** A block of its own that waits behind a fetched one may have another fetched one after it, and must then be saved too. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})

@@ -76,11 +76,25 @@ final class SignatureSpecimens {
             case FLIPPED_SIGN ->
                 signInEitherOrder(
                         key, new Known(bytesOf(numberOf(commitment.point).flipBit(SIGN_BIT)), commitment.logarithm));
-            case CANCELLING_PAIR ->
-                List.of(
-                        shifted(sign(key, commitment), BigInteger.ONE),
-                        shifted(sign(commitment, key), BigInteger.ONE.negate()));
+            case CANCELLING_PAIR -> cancelling(sign(key, commitment), sign(commitment, key));
         };
+    }
+
+    /** Good ones by one key, or also by keys that differ from it only in their sign or by torsion. */
+    List<SignedMessage> byKindredKeys(int count) {
+        Known key = fresh();
+        var opposite = new Known(bytesOf(numberOf(key.point).flipBit(SIGN_BIT)), key.logarithm.negate());
+        List<Known> keys = List.of(key, opposite, withTorsion(key), withTorsion(opposite));
+        int first = random.nextInt(keys.size());
+        int kinds = 1 + random.nextInt(keys.size());
+        return Stream.generate(() -> sign(keys.get((first + random.nextInt(kinds)) % keys.size()), fresh()))
+                .limit(count)
+                .toList();
+    }
+
+    /** Forgeries of two good ones, whose errors add up to nothing if they have the same weight. */
+    static List<SignedMessage> cancelling(SignedMessage one, SignedMessage other) {
+        return List.of(shifted(one, BigInteger.ONE), shifted(other, BigInteger.ONE.negate()));
     }
 
     private Known fresh() {

@@ -76,7 +76,18 @@ final class VerdictComparison {
             int companions = index == 0 ? Equations.MAX_TOGETHER - 2 : random.nextInt(MAX_COMPANIONS);
             requireSpoils(poisons.get(index), good.subList(0, Math.min(good.size(), companions)));
         }
+        compareRepeatedKeys(goodCount);
         return all.size();
+    }
+
+    /** The joint equation has one term for each key, but must still have a weight for each signature. */
+    private void compareRepeatedKeys(int count) {
+        List<SignedMessage> good = specimens.byKindredKeys(count);
+        require(good.getLast().holds(), "the library", List.of(good.getLast()));
+        require(equations.holdTogether(good), "the joint equation", good);
+        requireSpoils(
+                SignatureSpecimens.cancelling(good.getFirst(), good.get(random.nextInt(count))),
+                good.subList(0, Math.min(count, Equations.MAX_TOGETHER - 2)));
     }
 
     /** A lane's sum holds just if all that were dealt to it do. */
