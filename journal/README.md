@@ -408,6 +408,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [Nobody whom a round needs](v4-nobody-whom-a-round-needs.md) After a kill, stalled nodes were shunned and retries made creators seem wasteful
 - [No early shares](v4-no-early-shares.md) A tenth of a second was not worth three attacks
 - [The cost of an event](v4-the-cost-of-an-event.md) Cache misses among 300 parents, and what is left
+- [Trying the speed work](v4-trying-the-speed-work.md) Fetched blocks under loss of power, junk beside a lagging node, and repeated keys
 
 ## Bugs
 

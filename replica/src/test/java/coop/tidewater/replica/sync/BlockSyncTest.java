@@ -31,6 +31,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node is 600 blocks behind. The first peer that it asks is a liar, whose every answer comes with junk that would fill the room for blocks that cannot be checked yet. */
 class BlockSyncTest {
@@ -93,6 +94,20 @@ class BlockSyncTest {
         certifier.tick();
 
         assertThat(node.called).contains("apply");
+    }
+
+    @Test
+    @ExpectedToFail(value = "speed-1: it counts by old news of its peers", withExceptions = AssertionError.class)
+    void afterAPauseItDoesNotSayThatItWaitsForNoBlocks() {
+        node.peers.seated().forEach(peer -> {
+            peer.claims(node.lineage.id(), Message.Listening.YES, Message.Witness.YES);
+            node.peers.claims(peer.id, 0, 0);
+        });
+        sync.sweep();
+        node.pass(2 * Tuning.RECENT_LAG_MILLIS);
+        sync.sweep();
+
+        assertThat(sync.waitingFor().orElseThrow()).doesNotStartWith("0 certified blocks");
     }
 
     private void orderFromTheLog(long round) {
