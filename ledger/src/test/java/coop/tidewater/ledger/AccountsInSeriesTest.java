@@ -81,6 +81,17 @@ class AccountsInSeriesTest {
     }
 
     @Test
+    void aPayRunWithSuchANumberBeforeAHigherOnePaysNobody() {
+        for (long other : others) {
+            var run =
+                    new PaymentRun("May", List.of(new Operation.Transfer(other, 1), new Operation.Transfer(fred, 1)));
+
+            assertThat(verdictOn(1, run.batch(0))).isEqualTo(Verdict.NO_SUCH_ACCOUNT);
+        }
+        assertThat(ledger.account(fred).orElseThrow().balance()).isEqualTo(40);
+    }
+
+    @Test
     void itsInvoiceIsPaidInEachForm() {
         town.perform(ledger, fred, new Operation.ChangeClaim(fred, ClaimChange.bill(erin, "Eggs", 6, 0)));
         var key = new Query.OfEntry<>(Sorts.CLAIMS, fred, ClaimKey.of(erin, "Eggs", ClaimKey.INVOICE));

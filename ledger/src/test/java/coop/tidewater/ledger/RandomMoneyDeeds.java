@@ -3,6 +3,7 @@ package coop.tidewater.ledger;
 import coop.tidewater.ledger.Townsfolk.Deed;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
@@ -13,12 +14,15 @@ import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Debt;
+import coop.tidewater.protocol.claim.RentChange;
+import coop.tidewater.protocol.claim.RentOffer;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.StateTable;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
@@ -30,7 +34,7 @@ record RandomMoneyDeeds(Townsfolk folk) {
     List<Deed> next() {
         long payer = folk.someone();
         long payee = folk.mostly(folk.someone());
-        return switch (folk.random.nextInt(20)) {
+        return switch (folk.random.nextInt(22)) {
             case 0 -> List.of(new Deed(payer, new Operation.Transfer(payee, folk.amount(), "")));
             case 1 ->
                 List.of(new Deed(
@@ -76,8 +80,36 @@ record RandomMoneyDeeds(Townsfolk folk) {
                 folk.someEntry(folk.oneIn(2) ? Sorts.CLAIMS : Sorts.SETTLED, payer, LOWEST)
                         .map(claim -> giveBack(payer, claim.getKey(), claim.getValue()))
                         .orElse(List.of());
+            case 19, 20 -> ofARent(payer, payee);
             default -> List.of(new Deed(payer, new Operation.NameReader(payee, folk.random.nextBoolean())));
         };
+    }
+
+    /** It answers what is on offer, changes what is on record, or states a new one. */
+    private List<Deed> ofARent(long account, long party) {
+        long day = Claim.dayAt(folk.nowMillis()) + folk.random.nextInt(70);
+        long sum = folk.amount();
+        String name = folk.name();
+        Optional<RentChange> onRecord = switch (folk.random.nextInt(3)) {
+            case 0 ->
+                folk.someEntry(Sorts.RENTS_OWED, account, LOWEST)
+                        .map(rent -> folk.oneIn(2)
+                                ? RentChange.allow(rent.getKey().party(), name, sum)
+                                : RentChange.giveNotice(rent.getKey().party(), name, day));
+            case 1 ->
+                folk.someEntry(Sorts.RENTS, account, LOWEST)
+                        .map(rent -> folk.oneIn(2)
+                                ? RentChange.amend(rent.getKey().party(), name, sum, day)
+                                : RentChange.end(rent.getKey().party(), name, day));
+            default ->
+                folk.someEntry(Sorts.RENTS_OFFERED, account, LOWEST)
+                        .map(offer -> RentChange.accept(
+                                offer.getKey().party(),
+                                offer.getValue(),
+                                offer.getValue().amount()));
+        };
+        RentChange change = onRecord.orElseGet(() -> RentChange.offer(party, new RentOffer(name, sum, day, Claim.LAST_DAY)));
+        return folk.asHolders(account, new ChangeRent(account, change));
     }
 
     private List<Deed> use(long payer, Mandate mandate) {

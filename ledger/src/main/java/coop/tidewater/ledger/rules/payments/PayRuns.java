@@ -74,12 +74,7 @@ public final class PayRuns {
         if (!run.id().equals(batch.run())) {
             return Verdict.RUN_DIFFERS;
         }
-        // Accounts are numbered without gaps.
-        if (accounts.get(batch.rows().stream()
-                        .mapToLong(Operation.Transfer::recipient)
-                        .max()
-                        .orElseThrow())
-                .isEmpty()) {
+        if (!batch.rows().stream().allMatch(row -> trees.hasAccount(row.recipient()))) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
         return credits.isPresent() && CreditRules.canPay(payer.account(), credits.getAsLong(), records)
