@@ -405,6 +405,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [What still stands](v4-what-stands-before-speed-work.md) The wrong answers that are left, and the checks that are owed
 - [The generator](v4-generator.md) A load generator on lanes, what it costs, and what it still cannot offer; visits, slow hosts, and faults among played nodes
 - [A quota that began late](v4-a-quota-that-began-late.md) The fault `throttle` let a process run freely until its own thread had started
+- [A pay run into a gap](v4-a-pay-run-into-a-gap.md) After a rescue, one row to a number that was given up threw on every node
 - [Nobody whom a round needs](v4-nobody-whom-a-round-needs.md) After a kill, stalled nodes were shunned and retries made creators seem wasteful
 - [No early shares](v4-no-early-shares.md) A tenth of a second was not worth three attacks
 - [The cost of an event](v4-the-cost-of-an-event.md) Cache misses among 300 parents, and what is left

@@ -115,6 +115,10 @@ class FolderAfterARescueTest {
             network.succeeds("pay early 5 --as alice");
 
             assertThat(network.fails("balance " + number)).contains("there is no account " + number);
+            String higher = AccountName.of(new Wallet(folder.resolve("net")).account("dana"));
+            Files.writeString(
+                    folder.resolve("run.csv"), "account,credits\n2-92,1\n%s,2\n%s,3\n".formatted(number, higher));
+            assertThat(network.fails(RUN)).contains("line 3: there is no account");
             assertThat(network.succeeds("balance dana")).contains("has 200 credits");
             assertThat(network.succeeds("balance later")).contains("has 5 credits");
         }

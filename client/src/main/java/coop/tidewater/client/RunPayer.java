@@ -14,10 +14,12 @@ import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -26,13 +28,16 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.PrimitiveIterator;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -174,9 +179,7 @@ public final class RunPayer {
             throw new RunRefusedException(Verdict.MANDATE_EXISTS, rent.getAsInt(), record, account.block());
         }
         List<Operation.Transfer> rows = run.rows();
-        int highest = 0;
         for (int row = 0; row < rows.size(); row++) {
-            highest = rows.get(row).recipient() > rows.get(highest).recipient() ? row : highest;
             long amount =
                     record.unpaid().get(row / RunId.BATCH_ROWS) ? rows.get(row).amount() : 0;
             if ((balance -= amount) < 0) {
@@ -186,8 +189,10 @@ public final class RunPayer {
                 throw new RunRefusedException(Verdict.NO_MANDATE, row, record, account.block());
             }
         }
-        if (Cards.of(client, rows.get(highest).recipient()).join().value().isEmpty()) {
-            throw new RunRefusedException(Verdict.NO_SUCH_ACCOUNT, highest, record, account.block());
+        for (int row : outermostOf(rows)) {
+            if (Cards.of(client, rows.get(row).recipient()).join().value().isEmpty()) {
+                throw new RunRefusedException(Verdict.NO_SUCH_ACCOUNT, row, record, account.block());
+            }
         }
         if (record.paidRows() == 0 && !hasSearchedVersion1) {
             SortedMap<Integer, StatementLine> paid = new Version1Rows(client, payer).in(run, account);
@@ -197,6 +202,24 @@ public final class RunPayer {
             hasSearchedVersion1 = true;
         }
         return record;
+    }
+
+    /** The rows whose recipients stand for all: accounts are numbered without gaps within a series, and the first begins at 0. */
+    private static SortedSet<Integer> outermostOf(List<Operation.Transfer> rows) {
+        Comparator<Integer> byRecipient =
+                Comparator.comparingLong(row -> rows.get(row).recipient());
+        var lowest = new HashMap<Long, Integer>();
+        var highest = new HashMap<Long, Integer>();
+        for (int row = 0; row < rows.size(); row++) {
+            long series = Numbering.seriesOf(rows.get(row).recipient());
+            highest.merge(series, row, BinaryOperator.maxBy(byRecipient));
+            if (series > 0) {
+                lowest.merge(series, row, BinaryOperator.minBy(byRecipient));
+            }
+        }
+        var outermost = new TreeSet<>(highest.values());
+        outermost.addAll(lowest.values());
+        return outermost;
     }
 
     /**

@@ -83,8 +83,7 @@ class AccountsInSeriesTest {
     @Test
     void aPayRunWithSuchANumberBeforeAHigherOnePaysNobody() {
         for (long other : others) {
-            var run =
-                    new PaymentRun("May", List.of(new Operation.Transfer(other, 1), new Operation.Transfer(fred, 1)));
+            var run = new PaymentRun("May", List.of(new Operation.Transfer(other, 1), new Operation.Transfer(fred, 1)));
 
             assertThat(verdictOn(1, run.batch(0))).isEqualTo(Verdict.NO_SUCH_ACCOUNT);
         }

@@ -108,7 +108,8 @@ record RandomMoneyDeeds(Townsfolk folk) {
                                 offer.getValue(),
                                 offer.getValue().amount()));
         };
-        RentChange change = onRecord.orElseGet(() -> RentChange.offer(party, new RentOffer(name, sum, day, Claim.LAST_DAY)));
+        RentChange change =
+                onRecord.orElseGet(() -> RentChange.offer(party, new RentOffer(name, sum, day, Claim.LAST_DAY)));
         return folk.asHolders(account, new ChangeRent(account, change));
     }
 
