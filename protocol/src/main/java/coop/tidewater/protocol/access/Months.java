@@ -23,8 +23,11 @@ public final class Months {
 
     private Months() {}
 
+    /** It stops at the year 9999, like the months that a debt can name. */
     public static long at(long timeMillis, ZoneId zone) {
-        return number(YearMonth.from(Instant.ofEpochMilli(timeMillis).atZone(zone)));
+        return Math.min(
+                number(LAST),
+                number(YearMonth.from(Instant.ofEpochMilli(timeMillis).atZone(zone))));
     }
 
     /** The one or two that have begun somewhere and not ended everywhere, the earlier first. */
