@@ -410,6 +410,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [No early shares](v4-no-early-shares.md) A tenth of a second was not worth three attacks
 - [The cost of an event](v4-the-cost-of-an-event.md) Cache misses among 300 parents, and what is left
 - [Trying the speed work](v4-trying-the-speed-work.md) Fetched blocks under loss of power, junk beside a lagging node, and repeated keys
+- [A collection after 9999](bug-v4-a-collection-after-9999.md) A rule threw at an absurd clock
+- [Tenants in JSON](bug-v4-tenants-in-json.md) The list showed ceilings, and mandates that had ended
 
 ## Bugs
 

@@ -51,8 +51,7 @@ orders of paging, and was not tried.
 
 ## Open
 
-`/tenants` still has the mandate's amount, so a program that was written for version 3 takes the ceiling for the debt. Until the ledger next writes the tenant's access, it also lists a mandate that a
-delayed motion has ended or held. `HttpTest.aMandateThatADelayedMotionHasEndedLeavesTheListOfTenants` is the expected failure.
+`/tenants` had the mandate's amount, and listed a mandate that a delayed motion had ended. That is [mended](bug-v4-tenants-in-json.md).
 
 ## The changed tests, read again
 

@@ -41,7 +41,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -243,6 +242,17 @@ class HttpTest extends OverHttp {
     }
 
     @Test
+    void theListOfTenantsHasAnAcceptedRentsAmountBesideItsCeiling() {
+        var terms = new RentOffer("Rent", 50, 21, 89);
+        node.order(List.of(node.sign(0, new ChangeRent(0, RentChange.offer(1, terms)))));
+        node.order(List.of(node.sign(1, new ChangeRent(1, RentChange.accept(0, terms, 60)))));
+
+        assertThat(json(get("/v1/accounts/0/tenants").body()).at("/value/entries/0/rents"))
+                .isEqualTo(json("""
+                [{"name": "Rent", "amount": 50, "ceiling": 60, "nextMonth": "1970-01", "held": false}]"""));
+    }
+
+    @Test
     void bothPartiesListARentAtItsAmountThoughItsCollectionIsStopped() {
         var terms = new RentOffer("Rent", 50, 21, 89);
         node.order(List.of(node.sign(0, new ChangeRent(0, RentChange.offer(1, terms)))));
@@ -261,9 +271,6 @@ class HttpTest extends OverHttp {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "v4-trying-rents: the list is the landlord's tree as it was last written",
-            withExceptions = AssertionError.class)
     void aMandateThatADelayedMotionHasEndedLeavesTheListOfTenants() {
         var key = ScriptedNode.KEY.publicKey();
         List<Board.Trustee> trustees = List.of(

@@ -101,6 +101,7 @@ final class Specimens {
             new Query.OfListedCard(0),
             new Query.OfNumber(0, 3),
             new Query.OfRun(0, "May"),
+            new Query.OfTenants(0, 0, 10),
             new Query.OfEntry<>(Sorts.MEMBERS, 0, 1L),
             new Query.OfEntries<>(Sorts.ACCOUNTS, 0, 0L, 9),
             new Query.OfEntry<>(Sorts.POLLS, 0, 1L),

@@ -4,6 +4,7 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.claim.Tenant;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
@@ -25,6 +26,7 @@ import coop.tidewater.protocol.tree.Sorts;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -55,6 +57,7 @@ public sealed interface Query<T> {
             case 12 -> OfEntry.decode(Sorts.withTag(in.octet()), in);
             case 13 -> OfEntries.decode(Sorts.withTag(in.octet()), in);
             case 14 -> new OfListedCard(in.varint());
+            case 15 -> new OfTenants(in.varint(), in.varint(), in.varint(OfEntries.MAX_LIMIT));
             case 20 -> new OfPage(in.varint());
             case 21 -> new OfErasures(in.varint());
             case 22 -> new OfPostRecord(in.varint());
@@ -323,12 +326,43 @@ public sealed interface Query<T> {
         }
     }
 
+    /** A part of a landlord's tenants, with each mandate's rent and stop in the same proof. */
+    record OfTenants(long landlord, long from, int limit) implements InTree<Entries.Range<Long, Tenant>> {
+        public OfTenants {
+            OfEntries.requireLimit(limit);
+        }
+
+        @Override
+        public Owner owner() {
+            return Sorts.TENANTS.owner(landlord);
+        }
+
+        @Override
+        public Optional<Entries.Range<Long, Tenant>> read(StateRecord record, OwnerTree tree) {
+            var listed = tree.entries(Sorts.TENANTS).from(from, limit);
+            return Optional.of(new Entries.Range<>(
+                    listed.entries().stream()
+                            .map(each -> Map.entry(each.getKey(), Tenant.in(tree, each.getKey(), each.getValue())))
+                            .toList(),
+                    listed.next()));
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(15).varint(landlord).varint(from).varint(limit);
+        }
+    }
+
     /** A part of a list, with none left out. It is empty only if there is no such owner. */
     record OfEntries<K, V>(Sort<K, V> sort, long ownerNumber, K from, int limit)
             implements InTree<Entries.Range<K, V>> {
         public static final int MAX_LIMIT = 4_096;
 
         public OfEntries {
+            requireLimit(limit);
+        }
+
+        private static void requireLimit(int limit) {
             require(limit >= 1 && limit <= MAX_LIMIT, "a list is read 1 to 4,096 entries at a time");
         }
 

@@ -137,6 +137,7 @@ public final class Json {
                         answer.open(query)
                                 .map(value -> JsonPolls.of(query, value)
                                         .or(() -> JsonSpaceRecords.of(query, value, timeMillis))
+                                        .or(() -> JsonTenants.of(query, value, timeMillis))
                                         .orElseGet(() -> JsonRecords.asOf(value, timeMillis)))
                                 .orElse(null))
                 .put("position", answer.position())

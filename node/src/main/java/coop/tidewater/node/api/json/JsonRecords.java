@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.access.Months;
-import coop.tidewater.protocol.access.Tenancy;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Rent;
@@ -35,7 +34,6 @@ import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.tree.Entries;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -149,17 +147,8 @@ final class JsonRecords {
             case PublicKey key -> json.put("namedBy", key.toString());
             case CreditLine line -> json.put("creditLimit", line.limit()).put("backed", line.backed());
             case Listing listing -> json.put("role", listing.isBan() ? "banned" : "invited");
-            case List<?> rents -> json.set("rents", Json.array(rents, rent -> rent((Tenancy) rent)));
             default -> json;
         };
-    }
-
-    private static ObjectNode rent(Tenancy rent) {
-        return Json.object()
-                .put("name", rent.name())
-                .put("amount", rent.amount())
-                .put("nextMonth", Months.named(rent.nextMonth()).toString())
-                .put("held", rent.held());
     }
 
     private static ObjectNode account(Account account) {

@@ -103,8 +103,11 @@ public final class Target {
     }
 
     private <K> Request list(Sort<K, ?> sort, long owner, K from) {
-        return read(new Query.OfEntries<>(
-                sort, owner, from, Math.clamp(parameter("limit", JSON_ENTRIES), 0, Integer.MAX_VALUE)));
+        return read(new Query.OfEntries<>(sort, owner, from, limit()));
+    }
+
+    private int limit() {
+        return Math.clamp(parameter("limit", JSON_ENTRIES), 0, Integer.MAX_VALUE);
     }
 
     private Stream<String> values(String name) {
@@ -140,7 +143,7 @@ public final class Target {
                     case "spaces/*/invited" -> list(Sorts.INVITED, number(name));
                     case "spaces/*/listings" -> list(Sorts.LISTINGS, number(name));
                     case "spaces/*/records" -> list(Sorts.RECORDS, number(name), firstKey());
-                    case "accounts/*/tenants" -> list(Sorts.TENANTS, account(name));
+                    case "accounts/*/tenants" -> read(new Query.OfTenants(account(name), firstAccount(), limit()));
                     case "accounts/*/accepted-tenants" -> list(Sorts.ACCEPTED_TENANTS, account(name));
                     case "spaces/*/rolls" -> list(Sorts.ROLLS, number(name));
                     case "spaces/*/polls" -> list(Sorts.POLLS, number(name));

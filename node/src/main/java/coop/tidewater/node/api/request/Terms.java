@@ -78,6 +78,7 @@ public record Terms(Cost cost, Audience audience, long minPosition) {
             when Sorts.isOfPolls(entries.sort()) -> new Terms(BULK, Concerned.with(entries), at);
             case Query.OfEntry<?, ?> entry -> new Terms(DISK, ofTree(entry.owner()), at);
             case Query.OfEntries<?, ?> entries -> new Terms(BULK, ofTree(entries.owner()), at);
+            case Query.OfTenants tenants -> new Terms(BULK, ofTree(tenants.owner()), at);
             case Query.OfPage _ -> new Terms(BULK, OPERATORS, at);
         };
     }
