@@ -166,7 +166,7 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
         LoadedState held = holder.loaded();
         return Rulebook.of(
                         held == null
-                                ? genesis().roster()
+                                ? head().nextRoster()
                                 : held.state().certifiedGovernance().roster())
                 .reads(action);
     }

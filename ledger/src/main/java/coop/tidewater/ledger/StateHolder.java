@@ -14,7 +14,9 @@ import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.ledger.store.Table;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
@@ -25,6 +27,7 @@ import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,26 +57,59 @@ final class StateHolder {
         this.lastSeen = checkpoint.anchor();
         this.skipped = new SkippedBlocks(vault, checkpoint.anchor().header().height());
         this.skippedLines = new SkippedLines(vault);
-        this.books = vault.staging().isOverwriting()
-                ? null
-                : LoadedState.open(
-                                genesis,
-                                vault,
-                                checkpoint,
-                                cadence,
-                                vault.history().lineageAfter(lastSeen.header()))
-                        .orElse(null);
     }
 
-    /** A start that fails may be tried again at once, and two states may not fit in memory. */
-    void resume() {
+    /** Where {@link #load} will end, by the headers alone. Empty if the disk is in the middle of a snapshot, or of rules that are not run here. */
+    Optional<Head> foresee() {
+        History history = vault.history();
+        if (vault.staging().isOverwriting()
+                || vault.staging().committed().isPresent()
+                || history.lineageAfter(lastSeen.header()).newest().roster().version() < Version.oldest()) {
+            return Optional.empty();
+        }
+        long accounts = vault.store().endOf(Table.ACCOUNTS);
+        if (accounts == 0) {
+            return Optional.empty();
+        }
+        lastSeen = history.lastInARowAfter(lastSeen);
+        // A replica takes the block that it starts from for durable, and a kill may have come before its sync.
+        vault.disk().sync(() -> {});
+        vault.disk().drain();
+        return Optional.of(new Head(lastSeen, history.lineageAfter(lastSeen.header()), OptionalLong.of(accounts)));
+    }
+
+    void loadCheckpoint() {
+        books = atCheckpoint().orElse(null);
+    }
+
+    private Optional<LoadedState> atCheckpoint() {
+        Checkpoint checkpoint = Checkpoint.read(vault.store(), genesis);
+        Lineage lineage = vault.history().lineageAfter(checkpoint.anchor().header());
+        Optional<LoadedState> loaded = vault.staging().isOverwriting()
+                ? Optional.empty()
+                : LoadedState.open(genesis, vault, checkpoint, cadence, lineage);
+        if (loaded.isEmpty()) {
+            lastSeen = checkpoint.anchor();
+        }
+        return loaded;
+    }
+
+    /** Readers see no state until it has reached the newest block. */
+    void load() {
+        Optional<Staging.Whole> staged = vault.staging().committed();
+        LoadedState loaded = atCheckpoint().orElse(null);
         try {
-            Optional<Staging.Whole> staged = vault.staging().committed();
-            if (staged.isPresent()) {
-                install(staged.get(), Optional.empty());
-            } else if (hasState()) {
-                vault.pruner().opened(books().state(), () -> books().replayOwnBlocks(vault.history()));
+            if (loaded != null && staged.isEmpty()) {
+                vault.pruner().opened(loaded.state(), () -> loaded.replayOwnBlocks(vault.history()));
             }
+        } catch (RuntimeException e) {
+            // A start that fails may be tried again at once, and two states may not fit in memory.
+            Objects.requireNonNull(loaded).state().close();
+            throw e;
+        }
+        books = loaded;
+        try {
+            staged.ifPresent(snapshot -> install(snapshot, Optional.empty()));
         } catch (RuntimeException e) {
             dropState();
             throw e;

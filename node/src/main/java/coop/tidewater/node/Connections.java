@@ -13,8 +13,8 @@ public interface Connections extends AutoCloseable {
     /** Only for speed. The node has read these from its log. */
     default void warmUpFor(List<Event> logged) {}
 
-    /** The node's ledger is open. */
-    void open() throws IOException;
+    /** The node knows its peers. Its ledger may have no state yet. */
+    void open(Committee committee) throws IOException;
 
     /** What the clients leave of the heap for actions that wait. */
     long mempoolBytes();
@@ -23,6 +23,9 @@ public interface Connections extends AutoCloseable {
     void dial();
 
     /** The replica has read its log, and is to be given its {@linkplain Node#turn turns} from here on. */
+    void join();
+
+    /** The ledger is loaded, and clients may come. */
     void serve() throws IOException;
 
     /** The replica has a new input. */

@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
+import coop.tidewater.ledger.Head;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.archive.ArchivePasses;
@@ -16,6 +17,7 @@ import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.node.net.Mesh;
 import coop.tidewater.node.rescue.LogAheadOfLedger;
 import coop.tidewater.node.runtime.Applier;
+import coop.tidewater.node.runtime.Gate;
 import coop.tidewater.node.runtime.HistoryKeeper;
 import coop.tidewater.node.runtime.PayloadSpill;
 import coop.tidewater.node.runtime.PeerAddresses;
@@ -31,13 +33,13 @@ import coop.tidewater.node.signatures.KeySigner;
 import coop.tidewater.node.signatures.SignaturePool;
 import coop.tidewater.node.signatures.SpotChecker;
 import coop.tidewater.node.startup.FormerKeyWatch;
+import coop.tidewater.node.startup.LedgerOpening;
 import coop.tidewater.node.startup.Recovery;
 import coop.tidewater.node.startup.Stopwatch;
 import coop.tidewater.node.startup.VersionGate;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.api.NodeStatus;
-import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.EventRef;
@@ -122,17 +124,29 @@ public final class Node implements AutoCloseable {
     }
 
     static Node start(NodeConfig config, boolean isRestored, Tap tap, Platform platform) {
-        var node = new Node(config, tap, platform);
         try {
-            node.assemble(config.readGenesis(), NodeKeys.read(config.keyFile()), isRestored);
-            return node;
-        } catch (IOException | RuntimeException e) {
-            node.close();
-            throw e instanceof SetupException clear ? clear : new SetupException("cannot start: " + e.getMessage(), e);
+            return start(config, isRestored, tap, platform, true);
+        } catch (LedgerOpening.UnforeseenException e) {
+            LOG.log(WARNING, "starting again, with the ledger first: " + e.getMessage());
+            return start(config, isRestored, tap, platform, false);
         }
     }
 
-    private void assemble(Genesis genesis, NodeKeys keys, boolean isRestored) throws IOException {
+    private static Node start(NodeConfig config, boolean isRestored, Tap tap, Platform platform, boolean mayJoinFirst) {
+        var node = new Node(config, tap, platform);
+        try {
+            node.assemble(config.readGenesis(), NodeKeys.read(config.keyFile()), isRestored, mayJoinFirst);
+            return node;
+        } catch (SetupException | LedgerOpening.UnforeseenException e) {
+            node.close();
+            throw e;
+        } catch (IOException | RuntimeException e) {
+            node.close();
+            throw new SetupException("cannot start: " + e.getMessage(), e);
+        }
+    }
+
+    private void assemble(Genesis genesis, NodeKeys keys, boolean isRestored, boolean mayJoinFirst) throws IOException {
         DataFolder.requireOwnedByThisUser(config.dataFolder());
         Hash network = genesis.hash();
         var stopwatch = new Stopwatch();
@@ -151,14 +165,17 @@ public final class Node implements AutoCloseable {
             return found;
         });
         AutoCloseable unfinished = keep(() -> reading.get().disk().close());
-        Ledger ledger = keep(Recovery.openLedger(config, genesis, data, platform));
-        stopwatch.lap("ledger");
+        Ledger ledger = keep(Recovery.unloadedLedger(config, genesis, data, data.ledger(), platform));
+        var opening = keep(new LedgerOpening(ledger, mayJoinFirst, platform, stopwatch));
+        stopwatch.lap("store");
         parts.remove(unfinished); // It would hold on to the logged events.
         Recovery recovery = reading.get();
         keep(recovery.disk());
         stopwatch.lap("event log");
-        BlockHeader certified = ledger.head().header();
-        Roster roster = ledger.head().nextRoster();
+        Head head = opening.head(recovery);
+        Recovery.requireCertified(head, ledger);
+        stopwatch.lap("head");
+        Roster roster = head.roster();
         keep(threads);
         var versions = new VersionGate(data, threads);
         if (!versions.admits(roster)) {
@@ -176,7 +193,7 @@ public final class Node implements AutoCloseable {
                 platform,
                 threads);
         keeper.complete(history);
-        keep(connections).open();
+        keep(connections).open(head.lineage().newest());
 
         int helpers = Math.max(1, platform.cores() - 2);
         // On the log's thread, so that what waits to be spilled is bounded by the log's backlog.
@@ -204,7 +221,9 @@ public final class Node implements AutoCloseable {
         // On a full machine it would get a third of a core like any other, and a node that is behind would stay so.
         Executor applierThread = threads.start("applier");
         platform.favour(applierThread);
-        var applier = new Applier(applierThread, ledger, signatures, log, logAhead, loop, connections::certified);
+        Gate gate = threads.ledgerGate();
+        var applier = new Applier(
+                gate.before(applierThread), ledger, signatures, log, logAhead, loop, connections::certified);
 
         notary = new KeySigner(keys, lastSigned.firstEpoch(), data.firstOpenEpoch());
         notary.enter(roster);
@@ -213,8 +232,8 @@ public final class Node implements AutoCloseable {
                 connections,
                 addresses,
                 ledger,
-                threads.start("donor"),
-                threads.start("donor-of-chains"),
+                gate.before(threads.start("donor")),
+                gate.before(threads.start("donor-of-chains")),
                 history,
                 threads.start("tickets"),
                 log,
@@ -232,10 +251,10 @@ public final class Node implements AutoCloseable {
         long seed = platform.random().nextLong();
         var start = new Start(
                 config.id(),
-                certified,
-                ledger.lineage(),
+                head.block().header(),
+                head.lineage(),
                 // No block of a retired version is run here, so only a snapshot brings such a ledger on.
-                ledger.hasState() && !Version.isRetired(roster.version()),
+                head.hasState() && !Version.isRetired(roster.version()),
                 recovery.events(),
                 recovery.log().recoveredNotes(),
                 recovery.log().proofs(),
@@ -246,10 +265,9 @@ public final class Node implements AutoCloseable {
                 config.eventMillis(),
                 config.uplinkBytesPerSecond(),
                 config.sharesChecking(),
-                ledger.provedGovernance()
-                        .map(proved -> proved.proof().summary().accounts().count())
-                        .map(config.replayLimit()::withAccounts)
-                        .orElse(config.replayLimit()),
+                head.hasState()
+                        ? config.replayLimit().withAccounts(head.accounts().orElseThrow())
+                        : config.replayLimit(),
                 connections.mempoolBytes());
         Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
         // The handshakes go on while the replica reads its events. What the peers send waits for it.
@@ -262,7 +280,12 @@ public final class Node implements AutoCloseable {
         loop.visitOften(core -> core.ledgerIsAt(ledger.writeUnderWay()));
         loop.visitOften(
                 core -> spill.prunedBelow(core.roster().epoch(), core.graph().floor()));
+        connections.join();
+        opening.await();
+        stopwatch.lap("state");
         connections.serve();
+        gate.open();
+        stopwatch.lap("clients");
         stopwatch.report();
     }
 

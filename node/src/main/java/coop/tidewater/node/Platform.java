@@ -62,6 +62,7 @@ public interface Platform {
 
     int logSegmentBytes();
 
+    /** Its state is yet to be {@linkplain Ledger#load loaded}. */
     Ledger openLedger(NodeConfig config, Genesis genesis, Optional<Path> foundingState, Path folder);
 
     /** For a node that is about to read its disk. */

@@ -33,11 +33,13 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A real node's links to its peers and its API, with the metrics and the chores that run beside them. */
 public final class Sockets implements Connections {
@@ -46,7 +48,7 @@ public final class Sockets implements Connections {
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final CompletableFuture<Mesh> links = new CompletableFuture<>();
     private final CompletableFuture<ApiServer> clients = new CompletableFuture<>();
-    private long mempoolBytes;
+    private @Nullable ApiBudget budget;
 
     public Sockets(Node node) {
         this.node = node;
@@ -58,9 +60,39 @@ public final class Sockets implements Connections {
     }
 
     @Override
-    public void open() throws IOException {
+    public void open(Committee committee) throws IOException {
         warmup.awaitLibraries();
         Node.Opened opened = node.opened();
+        NodeConfig config = node.config();
+        ReplicaLoop loop = node.loop();
+        Mesh mesh = node.keep(new Mesh(config, opened.keys().nodeKey(), committee, opened.addresses()::of, loop));
+        mesh.fillKeysFrom(node.ledger()::keys);
+        links.complete(mesh);
+        budget = ApiBudget.of(
+                config.uplinkBytesPerSecond(),
+                mesh.traffic().sentBytes::sum,
+                () -> loop.progress().filter(Progress::isUplinkCongested).isPresent());
+    }
+
+    @Override
+    public long mempoolBytes() {
+        return Objects.requireNonNull(budget).mempoolBytes();
+    }
+
+    @Override
+    public void dial() {
+        mesh().hurryFirstHandshakes(Runtime.getRuntime().availableProcessors());
+        mesh().start();
+    }
+
+    @Override
+    public void join() {
+        node.loop().lifecycle().serveOnlyOnce(warmup::isOver);
+        node.loop().start(node.running().replica(), node::readableHeight, mesh()::flush);
+        warmup.nodeHasOpened();
+    }
+
+    private void admitClients() throws IOException {
         NodeConfig config = node.config();
         Threads threads = node.threads();
         ReplicaLoop loop = node.loop();
@@ -72,42 +104,29 @@ public final class Sockets implements Connections {
         Executor patient = threads.humblePool("intake-late", Math.max(1, cores / 2));
         // While checked actions are queueing, checking more of them can wait for the time that ordering leaves.
         Executor intake = task -> (host.admission().coops().isEmpty() ? prompt : patient).execute(task);
-        Mesh mesh = node.keep(
-                new Mesh(config, opened.keys().nodeKey(), ledger.lineage().newest(), opened.addresses()::of, loop));
-        mesh.fillKeysFrom(ledger::keys);
-        links.complete(mesh);
-        var budget = ApiBudget.of(
-                config.uplinkBytesPerSecond(),
-                mesh.traffic().sentBytes::sum,
-                () -> loop.progress().filter(Progress::isUplinkCongested).isPresent());
         ApiServer api = node.keep(ApiServer.start(
-                config.api().resolve(), config.tls(), config.privacy(), budget, ledger, host, intake, registry));
-        mesh.relayTo((peer, message, handled) -> {
+                config.api().resolve(),
+                config.tls(),
+                config.privacy(),
+                Objects.requireNonNull(budget),
+                ledger,
+                host,
+                intake,
+                registry));
+        mesh().relayTo((peer, message, handled) -> {
             int bytes = message.length;
             loop.post(replica -> replica.receivedBesides(bytes));
             api.fromPeer(peer, message, handled);
         });
         clients.complete(api);
-        mempoolBytes = budget.mempoolBytes();
-    }
-
-    @Override
-    public long mempoolBytes() {
-        return mempoolBytes;
-    }
-
-    @Override
-    public void dial() {
-        mesh().hurryFirstHandshakes(Runtime.getRuntime().availableProcessors());
-        mesh().start();
     }
 
     @Override
     public void serve() throws IOException {
+        admitClients();
         Node.Running running = node.running();
         DataFolder data = node.opened().data();
         NodeConfig config = node.config();
-        ReplicaLoop loop = node.loop();
         Ledger ledger = node.ledger();
         Host host = node.host();
         var metrics = new Metrics(registry);
@@ -132,9 +151,6 @@ public final class Sockets implements Connections {
         sweeper.also(new KeySweeper(new RetiredKeys(config.keyFile()), ledger, host::status));
         sweeper.also(new DiskWatch(disks));
         watchThreads();
-        loop.lifecycle().serveOnlyOnce(warmup::isOver);
-        loop.start(running.replica(), node::readableHeight, mesh()::flush);
-        warmup.nodeHasOpened();
     }
 
     private void watchThreads() {

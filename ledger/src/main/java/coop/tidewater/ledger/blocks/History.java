@@ -120,6 +120,20 @@ public final class History {
         return blocks;
     }
 
+    /** The last of the blocks that follow that one on the disk without a gap, or else that one. It reads no body. */
+    public Anchor lastInARowAfter(Anchor block) {
+        Anchor last = block;
+        while (true) {
+            long height = last.header().height() + 1;
+            Optional<CertifiedHeader> next = certifiedHeader(height);
+            if (next.isEmpty()
+                    || disk.firstWrittenKeyFrom(Table.BLOCK_BODIES, height).orElse(-1) != height) {
+                return last;
+            }
+            last = Anchor.of(next.get());
+        }
+    }
+
     /** Pruning and snapshots leave headers without bodies, and pruning also bodies without headers. */
     public Optional<Block> firstKeptFrom(long fromHeight, long newestHeight) {
         for (long height = Math.max(1, fromHeight); height <= newestHeight; ) {

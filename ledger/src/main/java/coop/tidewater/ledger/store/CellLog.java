@@ -303,6 +303,22 @@ public final class CellLog implements Store {
         }
     }
 
+    @Override
+    public synchronized long endOf(Table table) {
+        long unlogged = store.endOf(table);
+        int piece = chains.length - 1;
+        while (piece >= 0 && chains[piece] == null) {
+            piece--;
+        }
+        long first = (long) piece * PIECE_RECORDS;
+        if (table != LOGGED || piece < 0 || first + PIECE_RECORDS < unlogged) {
+            return unlogged;
+        }
+        try (View now = view()) {
+            return first + now.range(table, first, first + PIECE_RECORDS).size();
+        }
+    }
+
     /** Of a large table, the next parts are read on other threads while one is visited. */
     @Override
     public void scan(Table table, Consumer<Run> visitor) {

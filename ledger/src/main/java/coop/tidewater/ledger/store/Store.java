@@ -23,6 +23,21 @@ public interface Store extends AutoCloseable {
     /** The lowest key from that one on that has a record. */
     OptionalLong firstKeyFrom(Table table, long key);
 
+    /** One more than the highest key, or 0, of a table whose keys are the numbers of an array. */
+    default long endOf(Table table) {
+        long low = 0;
+        long high = Integer.MAX_VALUE;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (firstKeyFrom(table, middle).isPresent()) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
     /** Visits a whole table in order of key, a piece at a time. */
     void scan(Table table, Consumer<Run> visitor);
 

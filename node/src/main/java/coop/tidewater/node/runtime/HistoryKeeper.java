@@ -218,7 +218,8 @@ public final class HistoryKeeper implements HistoryEffects {
     }
 
     private Executor guarded(Executor pool) {
-        return task -> pool.execute(() -> {
+        Executor gated = threads.ledgerGate().before(pool);
+        return task -> gated.execute(() -> {
             try {
                 if (!threads.isStopped()) {
                     task.run();

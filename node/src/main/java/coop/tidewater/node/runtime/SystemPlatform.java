@@ -97,7 +97,7 @@ public record SystemPlatform(Clock clock) implements Platform {
 
     @Override
     public Ledger openLedger(NodeConfig config, Genesis genesis, Optional<Path> foundingState, Path folder) {
-        return Ledger.open(genesis, foundingState, folder, config.cadence(), config.historyBytes());
+        return Ledger.unloaded(genesis, foundingState, folder, config.cadence(), config.historyBytes());
     }
 
     @Override

@@ -25,6 +25,7 @@ public final class Threads implements AutoCloseable {
     private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
     private final CompletableFuture<String> halt = new CompletableFuture<>();
     private final Watchdog watchdog = new Watchdog();
+    private final Gate ledgerGate = new Gate();
     private volatile boolean isStopped;
     private volatile @Nullable Throwable cause;
 
@@ -52,6 +53,11 @@ public final class Threads implements AutoCloseable {
                 .execute(() -> run(
                         name,
                         () -> task.accept(() -> question.getAndSet(() -> {}).run())));
+    }
+
+    /** It opens once the ledger's state is loaded. All work on the ledger that the replica asks for goes through it. */
+    public Gate ledgerGate() {
+        return ledgerGate;
     }
 
     public Watchdog watchdog() {

@@ -2,6 +2,7 @@ package coop.tidewater.node.startup;
 
 import static java.lang.System.Logger.Level.WARNING;
 
+import coop.tidewater.ledger.Head;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.V1Log;
@@ -83,12 +84,9 @@ public record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolea
 
     public static Ledger openLedger(
             NodeConfig config, Genesis genesis, DataFolder data, Path folder, Platform platform) {
-        // The founding state shares its files with the store, so it may be what was damaged.
-        Optional<Path> founding =
-                config.foundingState().filter(_ -> !data.aside().hasDamagedLedger());
-        Ledger ledger = platform.openLedger(config, genesis, founding, folder);
+        Ledger ledger = unloadedLedger(config, genesis, data, folder, platform);
         try {
-            requireCertified(ledger, genesis);
+            requireCertified(ledger.load(), ledger);
             return ledger;
         } catch (RuntimeException e) {
             ledger.close();
@@ -96,11 +94,19 @@ public record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolea
         }
     }
 
+    public static Ledger unloadedLedger(
+            NodeConfig config, Genesis genesis, DataFolder data, Path folder, Platform platform) {
+        // The founding state shares its files with the store, so it may be what was damaged.
+        Optional<Path> founding =
+                config.foundingState().filter(_ -> !data.aside().hasDamagedLedger());
+        return platform.openLedger(config, genesis, founding, folder);
+    }
+
     /** The folder may be a copy of another co-op's. A ledger checks its state only against the newest block that it holds. */
-    private static void requireCertified(Ledger ledger, Genesis genesis) {
+    public static void requireCertified(Head head, Ledger ledger) {
         try {
-            Lineage lineage = Lineage.of(genesis).then(ledger.epochChanges(0, Integer.MAX_VALUE));
-            UnprovedException.check(lineage.certifies(ledger.certified()), "its certificate does not hold");
+            Lineage lineage = Lineage.of(ledger.genesis()).then(ledger.epochChanges(0, Integer.MAX_VALUE));
+            UnprovedException.check(lineage.certifies(head.block()), "its certificate does not hold");
         } catch (UnprovedException e) {
             throw StoreException.damaged(
                     "the ledger's newest block is not certified by rosters that follow from the genesis: "

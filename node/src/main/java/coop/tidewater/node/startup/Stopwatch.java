@@ -24,7 +24,7 @@ public final class Stopwatch {
     }
 
     /** For work on another thread, which is awaited before the report. A lap of its name has only that wait. */
-    public void endBeside(String name) {
+    public synchronized void endBeside(String name) {
         besides.add("; the " + name + " was read by "
                 + ManagementFactory.getRuntimeMXBean().getUptime());
     }

@@ -251,7 +251,7 @@ final class Computer implements Platform, Clock {
             MemoryStore store = volume.database(
                     Files.createDirectories(ledger).resolve("database"),
                     foundingState.isPresent() ? federation::foundingState : MemoryStore::new);
-            return Ledger.open(genesis, mortal(store), Runnable::run, settings.cadence(), settings.historyBytes());
+            return Ledger.unloaded(genesis, mortal(store), Runnable::run, settings.cadence(), settings.historyBytes());
         } catch (IOException e) {
             throw new StoreException("cannot open the ledger: " + e.getMessage(), e);
         }

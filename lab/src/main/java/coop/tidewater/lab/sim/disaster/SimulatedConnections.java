@@ -99,7 +99,7 @@ final class SimulatedConnections implements Connections {
     }
 
     @Override
-    public void serve() {
+    public void join() {
         isRunning = true;
         wake();
     }
@@ -158,7 +158,10 @@ final class SimulatedConnections implements Connections {
     }
 
     @Override
-    public void open() {
+    public void open(Committee committee) {}
+
+    @Override
+    public void serve() {
         door = Optional.of(new SimulatedDoor(federation, computer, node));
     }
 
