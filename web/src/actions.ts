@@ -27,6 +27,7 @@ import {
   plusOne,
   record,
   text,
+  textOfUpTo,
   union,
   varint,
   where,
@@ -57,7 +58,7 @@ const candidate = { seat: Seat, possession: BlsSignature };
 /** The blocks up to a height, and so many full pages of posts. */
 export const Reach = record({ height: varint, pages: varint });
 
-export const Change = union({
+const singleChanges = {
   admit: [1, candidate],
   remove: [2, { seatId: varint }],
   replace: [3, candidate],
@@ -71,7 +72,21 @@ export const Change = union({
   requireArchives: [21, { count: varint }],
   releaseHistory: [22, {}],
   releaseRescuedHistory: [23, { lastRestart: Hash }],
+} as const;
+const SingleChange = union(singleChanges);
+export type SingleChange = Decoded<typeof SingleChange>;
+
+export const Change = union({
+  ...singleChanges,
+  bundle: [40, { reason: textOfUpTo(500, "a reason"), parts: list(SingleChange, 64) }],
 });
+export type Change = Decoded<typeof Change>;
+
+/** What a proposal consists of, in order. */
+export const partsOf = (change: Change): readonly SingleChange[] =>
+  change.kind === "bundle" ? change.parts : [change];
+
+export const issueIn = (change: Change) => partsOf(change).find((part) => part.kind === "issue");
 
 const spaceName = where(
   text,
@@ -299,7 +314,7 @@ export function creditOf(operation: Operation): { recipient: bigint; amount: big
   if (operation.kind === "writeRecords") return operation.fee && { ...operation.fee, isIssued: false };
   if (operation.kind === "payDebt")
     return { recipient: operation.debt.creditor, amount: operation.amount, isIssued: false };
-  const paying = operation.kind === "enact" ? operation.change : operation;
+  const paying = operation.kind === "enact" ? (issueIn(operation.change) ?? operation) : operation;
   if (
     paying.kind !== "transfer" &&
     paying.kind !== "sealedTransfer" &&

@@ -35,12 +35,16 @@ export { type AccountExport, exportAccount, exportAsJson } from "./account-expor
 export {
   Action,
   actionId,
+  type Change,
   creditOf,
+  issueIn,
   MAX_POST_BYTES,
   Operation,
   type PayDebt,
+  partsOf,
   type Role,
   type Row,
+  type SingleChange,
   salted,
   signAction,
 } from "./actions.ts";
@@ -60,6 +64,7 @@ export {
 export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
 export { ClosedSpace, type Legibility, MAX_SEALED_BYTES, MAX_SEALINGS, type Opened } from "./closed/closed-space.ts";
 export { hasPaidMonth } from "./collected.ts";
+export { approvalsNeeded, type Council, councilOf, deadlineOf, PROPOSAL_LIFE_MILLIS } from "./council.ts";
 export { favourQuickStart, type Signer, SigningKey } from "./crypto.ts";
 export { type Debt, isSameDebt } from "./debt.ts";
 export type { Found } from "./discovery.ts";
@@ -178,7 +183,7 @@ export { sorts, type Tenancy } from "./sorts.ts";
 export { ballotsOf, clearPoll, drawRoll, Refused, votersOf } from "./space-polls.ts";
 export { type FoundRecord, SpaceRecords } from "./space-records.ts";
 export { answerTo, findSpaces, parseAnswer, searchable } from "./spaces.ts";
-export type { Account, AccountCard, Governance, Space, WholePost } from "./state.ts";
+export type { Account, AccountCard, Governance, Proposal, Space, WholePost } from "./state.ts";
 export { type CreditLine, spendable } from "./state.ts";
 export {
   beginningOf,

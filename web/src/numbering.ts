@@ -9,7 +9,7 @@ import { equal } from "./wire.ts";
 export const PLACES = 100_000_000n;
 export const HIGHEST_ACCOUNT = PLACES * (2n ** 31n - 1n) - 1n;
 
-const OF_SERIES = labelledHash("commons/series/1");
+export const OF_SERIES = labelledHash("commons/series/1");
 
 /** A summary has the first number of each series as an extent. */
 export function numberAt({ later = [] }: Summary, place: bigint): bigint {

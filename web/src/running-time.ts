@@ -6,7 +6,7 @@ import type { Extension } from "./access.ts";
 import { type Hash, labelledHash } from "./crypto.ts";
 import { type Decoded, equal } from "./wire.ts";
 
-const OF_STALLS = labelledHash("commons/stalls/1");
+export const OF_STALLS = labelledHash("commons/stalls/1");
 
 /** The sum of all stalls so far. A summary has it as its last extent. */
 export function stalledIn(later: readonly { count: bigint; root: Decoded<typeof Hash> }[] = []): bigint {

@@ -364,14 +364,22 @@ export function isErased(erasures: Uint8Array, post: bigint): boolean {
 /** A post with its number and its text, which is missing once the post is erased. */
 export type WholePost = Decoded<typeof Post> & { readonly number: bigint; readonly text: Uint8Array | undefined };
 
+export const Proposal = record({
+  number: varint,
+  proposerSeatId: varint,
+  time: varint,
+  change: Change,
+  approvers: list(varint),
+});
+export type Proposal = Decoded<typeof Proposal>;
+
 export const Governance = record({
   roster: Roster,
   supply: varint,
   operators: list(record({ seatId: varint, account: varint, publicAddress: text, movedTo: text })),
   proposalCount: varint,
-  proposals: list(
-    record({ number: varint, proposerSeatId: varint, time: varint, change: Change, approvers: list(varint) }),
-  ),
+  /** Only those of one change and no reason. `queries.council` gives all. */
+  proposals: list(Proposal),
   convictions: list(record({ seatId: varint, nodeKey: Key, height: varint, time: varint })),
   lastSuspensionTime: varint,
   paymentsBusyUntilMicros: varint,

@@ -127,7 +127,7 @@ each("answers", async ({ given, query, minPosition }) => {
 });
 
 function queryOf(question: Query<Found>["question"]): Query<Found> {
-  if (question.kind === "governance") return queries.governance();
+  if (question.kind === "governance" || question.kind === "council") return queries[question.kind]();
   if (question.kind === "number") return queries.isSpent(question.account, question.number);
   if (question.kind === "run") return queries.run(question.payer, question.name);
   if (question.kind === "postRecord") throw new Error("no vector asks for a post's record alone");

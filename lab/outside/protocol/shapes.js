@@ -45,6 +45,7 @@ const change = (r) =>
     21: () => ({ kind: 'requireArchives', count: r.varint() }),
     22: () => ({ kind: 'releaseHistory' }),
     23: () => ({ kind: 'releaseHistory', lastRestart: r.hex() }),
+    40: () => ({ kind: 'bundle', reason: r.text(), parts: r.list(change) }),
   });
 
 const board = (r) => ({ areOfficers: r.flag(), trustees: r.list(() => ({ account: r.varint(), key: r.hex() })), quorum: r.varint(), delaySeconds: r.varint() });

@@ -1,9 +1,10 @@
 import { useSignal } from "@preact/signals";
-import { equal, type Governance, queries, type Reading, supermajority } from "../../src/index.ts";
+import { type Council, equal, type Governance, type Reading, supermajority } from "../../src/index.ts";
 import type { Connection } from "../connection.ts";
 import { Card, useEvery, useNow, useWatched } from "../parts.tsx";
-import { changeWords, counted, figure, hostOf, span, when } from "../words.ts";
+import { counted, figure, hostOf, span, when } from "../words.ts";
 import { drawable, Graph, type GraphJson, type SeatJson } from "./graph.tsx";
+import { Proposals, readCouncil } from "./proposals.tsx";
 
 const REFRESH_MILLIS = 1_000;
 /** This view is watched without being touched. */
@@ -12,16 +13,14 @@ const WATCHED_MILLIS = 60_000;
 const FRESH_MILLIS = 5_000;
 const SAMPLES_AVERAGED = 10;
 const SLOW_SEATS_MILLIS = 10_000;
-const BUDGET_MILLIS = 30_000;
 const MAX_SLOW_SEATS = 20;
 const LAGGING_ROUNDS = 5;
-const PROPOSAL_LIFE_MILLIS = 30n * 86_400_000n;
 
 interface Sample {
   readonly node: string;
   readonly takenAt: number;
   readonly graph: GraphJson;
-  readonly reading: Reading<Governance | undefined>;
+  readonly reading: Reading<Council | undefined>;
 }
 
 export function Network({ connection }: { connection: Connection }) {
@@ -32,7 +31,7 @@ export function Network({ connection }: { connection: Connection }) {
     REFRESH_MILLIS,
     async () => {
       if (isPaused.value) return;
-      const reading = await connection.read(queries.governance());
+      const reading = await readCouncil(connection);
       const sample = await connection.client.nodes.run(async (link, attempt) => {
         const graph = drawable(await link.json(`/v1/graph?first_seat=${firstSeat.value}`, attempt));
         return { node: link.address, takenAt: Date.now(), graph, reading };
@@ -67,7 +66,7 @@ export function Network({ connection }: { connection: Connection }) {
         </p>
       )}
       <Figures oldest={oldest} newest={newest} isOld={isOld} />
-      <Proposals connection={connection} governance={governance} now={newest.reading.time} />
+      <Proposals connection={connection} council={governance} now={newest.reading.time} />
       <Card title="The graph">
         <p>
           Each dot is one node telling the others what it has heard. From these alone, every node works out the same
@@ -177,48 +176,6 @@ function SlowSeats({ connection: { client, once } }: { connection: Connection })
 }
 
 /** A new budget is shown beside the one that it would replace, once that has been read. */
-function ProposedChange({
-  connection,
-  change,
-}: {
-  connection: Connection;
-  change: Governance["proposals"][number]["change"];
-}) {
-  const coop = change.kind === "setBudget" ? change.coop : undefined;
-  const look = async () => (coop === undefined ? undefined : (await connection.read(queries.coop(coop))).value?.budget);
-  return <strong>{changeWords(change, useWatched(look, [coop], BUDGET_MILLIS).value)}.</strong>;
-}
-
-function Proposals({
-  connection,
-  governance: { proposals, roster },
-  now,
-}: {
-  connection: Connection;
-  governance: Governance;
-  now: bigint;
-}) {
-  const open = proposals.filter(({ time }) => now <= time + PROPOSAL_LIFE_MILLIS);
-  if (open.length === 0) return null;
-  const seats = roster.seats.length;
-  return (
-    <Card title="Open proposals">
-      <ul>
-        {open.map(({ number, proposerSeatId, time, change, approvers }) => {
-          const isEarly = change.kind === "upgrade" && now < change.deadline;
-          const needed = isEarly ? Math.ceil((9 * seats) / 10) : supermajority(seats);
-          return (
-            <li key={number}>
-              <ProposedChange connection={connection} change={change} /> Proposal {String(number)}, by co-op{" "}
-              {String(proposerSeatId)}, has {approvers.length} of the {needed} approvals that it needs
-              {isEarly && ` before ${when(change.deadline)}`}. It lapses on {when(time + PROPOSAL_LIFE_MILLIS)}.
-            </li>
-          );
-        })}
-      </ul>
-    </Card>
-  );
-}
 
 function Convictions({ governance: { convictions, roster } }: { governance: Governance }) {
   if (convictions.length === 0) return <p>No node has been suspended.</p>;

@@ -140,6 +140,22 @@ class MirrorNoticesTest {
     }
 
     @Test
+    void tellsTheOperatorOfAVoteThatBeganWhileItWasDown(@TempDir Path folder) throws Exception {
+        try (var _ = start(folder);
+                var hook = new Mock()) {
+            once("--webhook " + hook.origin);
+            network.succeeds("roster budgets posts 200 --reason more\"room --as operator1");
+
+            once("--webhook " + hook.origin);
+
+            assertThat(hook.calls)
+                    .map(Called::text)
+                    .anyMatch(text -> text.contains("\"type\":\"proposal\"")
+                            && text.contains("\"changes\":\"scale budgets\",\"reason\":\"more\\\"room\""));
+        }
+    }
+
+    @Test
     void warnsOfAKeyThatCameAndLeftWhileItWasDown(@TempDir Path folder) throws Exception {
         try (var _ = start(folder);
                 var hook = new Mock()) {

@@ -9,6 +9,8 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.config.NodeFolder;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 class OperatorsTest {
     private static final int SPARE_ADDRESS = 6;
+    private static final String AS_OPERATOR = " --as operator --timeout 120";
 
     private final Path folder;
     private final Terminal terminal;
@@ -92,14 +95,13 @@ class OperatorsTest {
         succeeds("coop3", "coop init --id 3 --address " + moved);
         listenAt(3, moved);
         start(3);
-        String asOperator = " --as operator --timeout 120";
-        succeeds("coop0", "roster replace @coop3/descriptor" + asOperator);
-        succeeds("coop1", "roster approve 0" + asOperator);
-        Files.writeString(folder.resolve("approval"), succeeds("coop2", "roster approve 0 --sign-only" + asOperator));
+        succeeds("coop0", "roster replace @coop3/descriptor" + AS_OPERATOR);
+        succeeds("coop1", "roster approve 0" + AS_OPERATOR);
+        Files.writeString(folder.resolve("approval"), succeeds("coop2", "roster approve 0 --sign-only" + AS_OPERATOR));
         succeeds("coop2", "send @approval --timeout 120");
         assertThat(succeeds("coop2", "roster show")).contains("Epoch 0 has 4 nodes", "Proposal 0");
 
-        succeeds("coop2", "roster enact 0" + asOperator);
+        succeeds("coop2", "roster enact 0" + AS_OPERATOR);
 
         assertThat(succeeds("coop2", "roster show"))
                 .contains("Epoch 1 has 4 nodes", moved.toString())
@@ -107,7 +109,48 @@ class OperatorsTest {
         // With one of the four stopped, the node must sign at its new address.
         stop(0);
         succeeds("coop3", "key new steward");
-        succeeds("coop3", "roster appoint-steward steward --node " + api(3) + asOperator);
+        succeeds("coop3", "roster appoint-steward steward --node " + api(3) + AS_OPERATOR);
+    }
+
+    /** A tab stands for a space within one argument. */
+    @Test
+    void aCoopIsAdmittedWithItsBudgetAndCreditByOneCommandOfEachVoter() throws Exception {
+        found();
+        describe(4, "");
+        assertThat(terminal.fails("coop0", "roster propose budget\t4\t--memory\t200MB" + AS_OPERATOR))
+                .contains("there is no co-op 4");
+        assertThat(terminal.fails("coop0", "roster propose ceiling\t5" + AS_OPERATOR))
+                .contains("in 'ceiling", "--coop");
+        succeeds(
+                "coop0",
+                "roster propose admit\t@coop4/descriptor budget\t4\t--memory\t200MB ceiling\t5000\t--coop\t4 --reason A_\"bakery\""
+                        + AS_OPERATOR);
+        succeeds("coop0", "roster budgets posts 200" + AS_OPERATOR);
+
+        assertThat(terminal.fails("coop1", "roster approve 1 0 7" + AS_OPERATOR))
+                .contains("there is no open proposal 7");
+        assertThat(succeeds("coop1", "roster approve 1 0" + AS_OPERATOR))
+                .contains(
+                        "3 changes, all or none",
+                        "5 nodes instead of 4",
+                        "200.0 MB",
+                        "5,000 credits",
+                        "\"A_'bakery'\"",
+                        "2 of the 3");
+        assertThat(metricsOf(1))
+                .contains("approved_here=\"true\",change=\"admit, set budget, set ceiling\",proposal=\"0\"} 1.0");
+        succeeds("coop2", "roster approve 1 0" + AS_OPERATOR);
+
+        assertThat(succeeds("coop2", "roster show"))
+                .contains("Epoch 1 has 5 nodes")
+                .doesNotContain("Proposal");
+        assertThat(succeeds("coop2", "status --coop 4")).contains("200.0 MB of memory", "5,000");
+    }
+
+    private String metricsOf(int id) throws IOException {
+        try (var answer = URI.create("http://" + api(id) + "/metrics").toURL().openStream()) {
+            return new String(answer.readAllBytes(), StandardCharsets.UTF_8);
+        }
     }
 
     @Test
@@ -252,10 +295,9 @@ class OperatorsTest {
     }
 
     private void enact(String change, int proposer, int... approvers) {
-        String asOperator = " --as operator --timeout 120";
-        succeeds("coop" + proposer, "roster " + change + asOperator);
+        succeeds("coop" + proposer, "roster " + change + AS_OPERATOR);
         for (int approver : approvers) {
-            succeeds("coop" + approver, "roster approve " + proposals + asOperator);
+            succeeds("coop" + approver, "roster approve " + proposals + AS_OPERATOR);
         }
         proposals++;
         assertThat(succeeds("coop" + approvers[approvers.length - 1], "roster show"))

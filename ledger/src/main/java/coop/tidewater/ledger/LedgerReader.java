@@ -41,6 +41,7 @@ import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Space;
@@ -128,6 +129,10 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
 
     public Governance governance() {
         return books().state().certifiedGovernance();
+    }
+
+    public CouncilState council() {
+        return books().state().certifiedCouncil();
     }
 
     /** Reads of posts, erasures and trees may wait for the disk; the others never do. */

@@ -13,6 +13,7 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.CardGroup;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.CouncilRecord;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
@@ -60,6 +61,7 @@ final class NaiveState implements Records {
     final List<Period> periodList = new ArrayList<>();
     final List<Sealing> sealingList = new ArrayList<>();
     private final List<CardGroup> cardList = new ArrayList<>();
+    private final List<CouncilRecord> councilList = new ArrayList<>();
     final List<Post> postList = new ArrayList<>();
     final List<Erasures> erasureList = new ArrayList<>();
     final List<byte[]> bodies = new ArrayList<>();
@@ -91,6 +93,7 @@ final class NaiveState implements Records {
         copy(ledger, StateTable.PERIODS, periodList);
         copy(ledger, StateTable.SEALING, sealingList);
         copy(ledger, StateTable.CARDS, cardList);
+        copy(ledger, StateTable.COUNCIL, councilList);
         governance = Town.read(ledger, new Query.OfGovernance()).orElseThrow();
         runningTime = ledger.books().state().certifiedSummary().runningTime();
     }
@@ -176,7 +179,8 @@ final class NaiveState implements Records {
                                 extent(erasureList),
                                 extent(periodList),
                                 extent(sealingList),
-                                extent(groupsOfCards())),
+                                extent(groupsOfCards()),
+                                extent(councilList)),
                         governance.archives().released().volumes(),
                         runningTime.stalledMillis(),
                         numbering())
@@ -255,6 +259,8 @@ final class NaiveState implements Records {
                 sealingList,
                 StateTable.CARDS,
                 cardList,
+                StateTable.COUNCIL,
+                councilList,
                 StateTable.SPACES,
                 spaceList,
                 StateTable.COOPS,

@@ -426,6 +426,11 @@ class SnapshotTest {
     @Test
     void noPieceWithAChangedByteOrAnotherLengthIsKept() {
         advance(donor, 35);
+        var reasoned = new Change.Bundle("so that the council has a record", List.of(new Change.Issue(1, 1)));
+        history.town.perform(donor, Town.operator(0), new Operation.Propose(reasoned));
+        for (int block = 0; block < 2 * OFTEN.blocksPerCheckpoint(); block++) {
+            history.town.order(donor);
+        }
         Ledger ledger = open(new MemoryStore());
         ledger.restore(donor.snapshots().getFirst(), List.of());
         for (PieceId id; (id = nextWanted(ledger)) != null; ) {

@@ -184,7 +184,13 @@ final class AccountRows {
                     ChangeRent _,
                     Operation.Publish _,
                     Operation.InPolls _ -> {}
-            case Operation.Enact(long _, Change.SetFrozen freeze) -> ask(freeze.account());
+            case Operation.Enact enact -> {
+                for (Change part : enact.change().parts()) {
+                    if (part instanceof Change.SetFrozen freeze) {
+                        ask(freeze.account());
+                    }
+                }
+            }
             case Operation.Invite invite -> ask(invite.member());
             case Operation.SetRole change -> ask(change.member());
             case Operation.Expel expulsion -> ask(expulsion.member());

@@ -114,6 +114,7 @@ final class MirrorWriter implements AutoCloseable {
             accounts.take(entry);
             claims.take(entry);
             spaces.take(entry);
+            notices.ofVotes(entry);
         }
         cursor.moveTo(part);
         hasHeard = true;

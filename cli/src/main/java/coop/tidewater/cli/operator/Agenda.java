@@ -3,74 +3,91 @@ package coop.tidewater.cli.operator;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.quota.Budget;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
-import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Proposal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The open proposals, in plain words and with what each would change. */
-record Agenda(Session session, Governance governance) {
+record Agenda(Session session, CouncilState council) {
     List<String> lines() {
-        return governance.proposalsOpenAt(nowMillis()).stream()
-                .flatMap(this::describe)
+        return council.proposalsOpenAt(nowMillis()).stream()
+                .flatMap(proposal -> Stream.concat(describe(proposal).stream(), Stream.of("  " + standingOf(proposal))))
                 .toList();
     }
 
     Optional<Proposal> find(long number) {
-        return governance.proposalsOpenAt(nowMillis()).stream()
-                .filter(open -> open.number() == number)
-                .findFirst();
+        return council.openProposal(number, nowMillis());
     }
 
     boolean isCarried(Proposal proposal) {
-        return proposal.isCarried(governance.roster(), nowMillis());
+        return council.isCarried(proposal, nowMillis());
     }
 
     private long nowMillis() {
         return session.client().clock().newestBlockMillis();
     }
 
-    private Stream<String> describe(Proposal proposal) {
-        return Stream.of(
-                "Proposal %d, by co-op %d, is to %s."
-                        .formatted(proposal.number(), proposal.proposer(), Words.of(proposal.change(), session.unit())),
-                "  " + effectOf(proposal.change()),
-                "  " + standingOf(proposal));
+    List<String> describe(Proposal proposal) {
+        List<Change> parts = proposal.change().parts();
+        String heading = "Proposal %d, by co-op %d, is to ".formatted(proposal.number(), proposal.proposer());
+        var lines = new ArrayList<String>();
+        if (parts.size() > 1) {
+            lines.add(heading + "make these " + parts.size() + " changes, all or none:");
+        }
+        int size = council.roster().size();
+        for (int index = 0; index < parts.size(); index++) {
+            Change part = parts.get(index);
+            String words = Words.of(part, session.unit()) + ".";
+            lines.add(parts.size() > 1 ? "  " + (index + 1) + ". " + words : heading + words);
+            lines.add((parts.size() > 1 ? "     " : "  ") + effectOf(part, size));
+            size += part instanceof Change.Admit ? 1 : part instanceof Change.Remove ? -1 : 0;
+        }
+        if (!proposal.change().reason().isEmpty()) {
+            lines.add(
+                    "  Its proposer's reason: " + Words.quoted(proposal.change().reason()));
+        }
+        return lines;
     }
 
     String standingOf(Proposal proposal) {
         return "It has %d of the %d approvals that it needs, from %s. %s"
                 .formatted(
                         proposal.approvers().size(),
-                        proposal.approvalsNeeded(governance.roster(), nowMillis()),
+                        proposal.approvalsNeeded(council.roster(), nowMillis()),
                         proposal.approvers(),
                         isCarried(proposal)
                                 ? "Any operator can carry it out: commons roster enact " + proposal.number()
                                 : "It lapses at " + Words.time(proposal.timeMillis() + Proposal.LIFETIME_MILLIS) + ".");
     }
 
-    private String effectOf(Change change) {
-        Roster roster = governance.roster();
+    /** @param size of the roster, after the proposal's earlier changes */
+    private String effectOf(Change change, int size) {
+        Roster roster = council.roster();
         return switch (change) {
             case Change.Admit(Candidate candidate) ->
-                resizing(roster.size() + 1) + inheriting(candidate.seat().id());
-            case Change.Remove _ -> resizing(roster.size() - 1);
+                resizing(size, size + 1) + inheriting(candidate.seat().id());
+            case Change.Remove _ -> resizing(size, size - 1);
             case Change.Replace(Candidate candidate) -> replacing(candidate.seat());
             case Change.Issue issue ->
-                "There are " + session.unit().format(governance.supply())
+                "There are " + session.unit().format(council.governance().supply())
                         + " now, and nobody can take the new ones back.";
             case Change.SetFrozen set ->
                 "The account would keep its credits, and " + (set.frozen() ? "could not act." : "could act again.");
             case Change.SetBudget set ->
                 session.read(new Query.OfCoop(set.coop()))
                         .value()
+                        .filter(Coop::exists)
                         .map(coop -> "It now has " + Words.of(coop.budget()) + ".")
-                        .orElse("");
+                        .orElse("A new co-op would otherwise have " + Words.of(Budget.BASE) + ".");
             case Change.SetCeiling _ ->
                 "Their members can spend that anywhere. If a co-op fails, all who hold a balance bear its debts.";
             case Change.ScaleBudgets _ -> "Every node must have room for the sum. 'commons status' shows it as it is.";
@@ -81,8 +98,7 @@ record Agenda(Session session, Governance governance) {
         };
     }
 
-    private String resizing(int size) {
-        int before = governance.roster().size();
+    private static String resizing(int before, int size) {
         return "There would be %d nodes instead of %d, of which %d may be down instead of %d."
                 .formatted(size, before, size - Roster.supermajority(size), before - Roster.supermajority(before));
     }
@@ -94,11 +110,11 @@ record Agenda(Session session, Governance governance) {
     }
 
     private String replacing(Seat seat) {
-        int creator = governance.roster().creatorOf(seat.id());
+        int creator = council.roster().creatorOf(seat.id());
         if (creator < 0) {
             return "That node has no seat now.";
         }
-        Seat old = governance.roster().seat(creator);
+        Seat old = council.roster().seat(creator);
         return "It replaces " + Words.of(old) + ". "
                 + keysOf(seat, old)
                 + (old.operatorKey().equals(seat.operatorKey())

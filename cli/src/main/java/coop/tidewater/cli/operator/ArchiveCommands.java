@@ -1,6 +1,5 @@
 package coop.tidewater.cli.operator;
 
-import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.options.Task;
 import coop.tidewater.cli.user.Home;
@@ -13,7 +12,6 @@ import coop.tidewater.node.archive.ArchivePasses;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.archive.RunningArchive;
 import coop.tidewater.node.config.Address;
-import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Change;
@@ -115,40 +113,40 @@ public final class ArchiveCommands implements Task {
 
     @Command(name = "admit", description = "Propose to list an archive, or to give it a new address.")
     void admit(
-            @Mixin Acting acting,
+            @Mixin Proposing proposing,
             @Parameters(paramLabel = ACCOUNT, description = "The one that it attests as.") String account,
             @Parameters(paramLabel = "URL", description = "Where nodes read it.") String url)
             throws IOException {
         String address = url.replaceAll("/$", "");
         Archives.Archive.requireAddress(address);
-        acting.perform(
-                new Operation.Propose(new Change.SetArchive(acting.wallet().account(account), address)));
+        proposing.propose(
+                (_, acting, _) -> new Change.SetArchive(acting.wallet().account(account), address));
     }
 
     @Command(name = "remove", description = "Propose to strike an archive off.")
-    void remove(@Mixin Acting acting, @Parameters(paramLabel = ACCOUNT) String account) throws IOException {
-        acting.perform(
-                new Operation.Propose(new Change.SetArchive(acting.wallet().account(account), "")));
+    void remove(@Mixin Proposing proposing, @Parameters(paramLabel = ACCOUNT) String account) throws IOException {
+        proposing.propose(
+                (_, acting, _) -> new Change.SetArchive(acting.wallet().account(account), ""));
     }
 
     @Command(
             name = "require",
             description =
                     "Propose how many archives must hold a thing, beside the seats, before nodes drop it. Without a vote it is 0.")
-    void require(@Mixin Acting acting, @Parameters(paramLabel = "COUNT") int count) throws IOException {
-        acting.perform(new Operation.Propose(new Change.RequireArchives(count)));
+    void require(@Mixin Proposing proposing, @Parameters(paramLabel = "COUNT") int count) throws IOException {
+        proposing.propose((_, _, _) -> new Change.RequireArchives(count));
     }
 
     @Command(
             name = "release",
             description =
                     "If a period can never be sealed: propose that nodes may drop all history so far. What is not sealed may then be lost for good.")
-    void release(@Mixin Acting acting) throws IOException {
-        acting.perform(session -> {
+    void release(@Mixin Proposing proposing) throws IOException {
+        proposing.propose((session, _, _) -> {
             session.governance(); // Any answer tells of the last restart.
             Committee newest =
                     session.client().verifier().lineage().orElseThrow().newest();
-            return new Operation.Propose(Change.ReleaseHistory.in(newest));
+            return Change.ReleaseHistory.in(newest);
         });
     }
 }

@@ -17,6 +17,7 @@ import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Governance;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -117,7 +118,8 @@ final class AwaitUpgradeCommand implements Task {
         Governance read = reading.value().orElseThrow();
         boolean isCarried = read.proposals().stream()
                 .anyMatch(proposal -> proposal.change() instanceof Change.Upgrade
-                        && proposal.isCarried(read.roster(), reading.block().timeMillis()));
+                        && new CouncilState(read)
+                                .isCarried(proposal, reading.block().timeMillis()));
         if (!isCarried) {
             undecidedNanos = System.nanoTime();
         }

@@ -2,7 +2,6 @@ package coop.tidewater.cli.operator;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
-import coop.tidewater.cli.founding.SharedFolder;
 import coop.tidewater.cli.member.MemberCommands;
 import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.options.Offline;
@@ -19,17 +18,16 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
-import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Proposal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +43,6 @@ import picocli.CommandLine.Parameters;
         subcommands = AwaitUpgradeCommand.class,
         description = "As an operator, propose, approve and enact changes to the network.")
 public final class RosterCommands {
-    private static final String DESCRIPTOR = "DESCRIPTOR";
     private static final int LAG_SECONDS = 5;
     private static final String PROPOSAL = "PROPOSAL";
     private static final String BY_VOTE_HELP = "Propose it to all the operators instead, for an account of any co-op.";
@@ -54,7 +51,8 @@ public final class RosterCommands {
     void show(@Mixin Online online) throws IOException {
         Home home = online.home();
         try (Session session = online.open()) {
-            Governance governance = session.governance();
+            CouncilState council = session.council();
+            Governance governance = council.governance();
             Roster roster = governance.roster();
             home.say("Epoch " + roster.epoch() + " has " + roster.size() + " nodes, under version " + roster.version()
                     + " of the protocol. There are " + session.unit().format(governance.supply()) + ". (Proved at "
@@ -68,7 +66,7 @@ public final class RosterCommands {
                     .publicOperators()
                     .forEach(operator ->
                             home.say("Members reach node " + operator.seat() + " at " + operator.publicAddress()));
-            new Agenda(session, governance).lines().forEach(home::say);
+            new Agenda(session, council).lines().forEach(home::say);
             governance
                     .convictions()
                     .forEach(conviction -> home.say(
@@ -102,81 +100,61 @@ public final class RosterCommands {
         });
     }
 
+    @Command(
+            name = "propose",
+            description = "Propose several changes for one vote. They are made in their order, all or none.")
+    void propose(
+            @Mixin Proposing proposing,
+            @Parameters(
+                            paramLabel = "CHANGE",
+                            arity = "1..*",
+                            description = "Each is written like its own command, in quotes:"
+                                    + " 'admit FILE' 'budget 4 --memory 200MB' 'ceiling 5000 --coop 4'.")
+                    List<String> changes)
+            throws IOException {
+        proposing.propose(changes.stream().map(Draft::parse).toList());
+    }
+
     @Command(name = "admit", description = "Propose to seat a new node, or one that has left.")
-    void admit(@Mixin Acting acting, @Parameters(paramLabel = DESCRIPTOR) Path descriptor) throws IOException {
-        acting.perform(new Operation.Propose(new Change.Admit(SharedFolder.readDescriptor(descriptor))));
+    void admit(@Mixin Proposing proposing, @Mixin Draft.Admit draft) throws IOException {
+        proposing.propose(draft);
     }
 
     @Command(name = "replace", description = "Propose new keys for a seated node.")
-    void replace(@Mixin Acting acting, @Parameters(paramLabel = DESCRIPTOR) Path descriptor) throws IOException {
-        Candidate candidate = SharedFolder.readDescriptor(descriptor);
-        acting.perform(session -> {
-            Governance governance = session.governance();
-            require(
-                    governance.roster().seats().stream()
-                            .noneMatch(seat -> seat.equals(candidate.seat())
-                                    && governance.addressOf(seat).equals(seat.address())),
-                    descriptor + " has the keys and the address that are seated already, so it would replace nothing."
-                            + " 'commons coop init --new-node-key' makes new keys");
-            return new Operation.Propose(new Change.Replace(candidate));
-        });
+    void replace(@Mixin Proposing proposing, @Mixin Draft.Replace draft) throws IOException {
+        proposing.propose(draft);
     }
 
     @Command(name = "remove", description = "Propose to remove a node.")
-    void remove(@Mixin Acting acting, @Parameters(paramLabel = "ID") int id) throws IOException {
-        acting.perform(new Operation.Propose(new Change.Remove(id)));
+    void remove(@Mixin Proposing proposing, @Mixin Draft.Remove draft) throws IOException {
+        proposing.propose(draft);
     }
 
     @Command(name = "issue", description = "Propose to create credits.")
-    void issue(
-            @Mixin Acting acting,
-            @Parameters(paramLabel = "ACCOUNT") String account,
-            @Parameters(paramLabel = "AMOUNT") String amount)
-            throws IOException {
-        acting.perform(session -> new Operation.Propose(new Change.Issue(
-                acting.wallet().account(account), session.unit().parse(amount))));
+    void issue(@Mixin Proposing proposing, @Mixin Draft.Issue draft) throws IOException {
+        proposing.propose(draft);
     }
 
     @Command(name = "ceiling", description = "Propose how much credit a co-op may give its members, in all.")
-    void ceiling(
-            @Mixin Acting acting,
-            @Parameters(paramLabel = "AMOUNT") String amount,
-            @Option(
-                            names = "--coop",
-                            required = true,
-                            split = ",",
-                            paramLabel = "ID",
-                            description = "Each of these gets that ceiling.")
-                    List<Integer> coops)
-            throws IOException {
-        acting.perform(session -> new Operation.Propose(new Change.SetCeiling(
-                coops.stream().sorted().distinct().toList(), session.unit().parse(amount))));
+    void ceiling(@Mixin Proposing proposing, @Mixin Draft.Ceiling draft) throws IOException {
+        proposing.propose(draft);
     }
 
     @Command(name = "budget", description = "Propose a new budget for a co-op. 'status --coop' shows its present one.")
-    void budget(@Mixin Acting acting, @Parameters(paramLabel = "ID") int id, @Mixin BudgetOptions options)
-            throws IOException {
-        acting.perform(session -> new Operation.Propose(new Change.SetBudget(
-                id,
-                options.applyTo(
-                        session.find(new Query.OfCoop(id), "co-op " + id).budget()))));
+    void budget(@Mixin Proposing proposing, @Mixin Draft.OneBudget draft) throws IOException {
+        proposing.propose(draft);
     }
 
     @Command(name = "budgets", description = "Propose to scale one limit of every co-op.")
-    void budgets(
-            @Mixin Acting acting,
-            @Parameters(paramLabel = "QUOTA", description = "memory, business, personal, posts or history.")
-                    Quota quota,
-            @Parameters(paramLabel = "PERCENT", description = "200 doubles it.") int percent)
-            throws IOException {
-        acting.perform(new Operation.Propose(new Change.ScaleBudgets(quota, percent)));
+    void budgets(@Mixin Proposing proposing, @Mixin Draft.AllBudgets draft) throws IOException {
+        proposing.propose(draft);
     }
 
     @Command(
             name = "upgrade",
             description = "Propose to start a newer version of the protocol, which your own node already speaks.")
     void upgrade(
-            @Mixin Acting acting,
+            @Mixin Proposing proposing,
             @Parameters(paramLabel = "VERSION") int version,
             @Option(
                             names = "--grace-days",
@@ -190,34 +168,67 @@ public final class RosterCommands {
         require(
                 days >= 0 && graceMillis < Proposal.LIFETIME_MILLIS,
                 "--grace-days is from 0 to 29, since a proposal lapses");
-        acting.perform(session -> {
+        proposing.propose((session, acting, _) -> {
             int running = session.governance().roster().version();
             require(version > running, "the network already runs version " + running);
             requireOwnNodeSpeaks(version, session, acting);
-            return new Operation.Propose(
-                    new Change.Upgrade(version, session.client().clock().newestBlockMillis() + graceMillis));
+            return new Change.Upgrade(version, session.client().clock().newestBlockMillis() + graceMillis);
         });
     }
 
     @Command(
             name = "approve",
-            description = "Approve a proposal that you have read in 'status'. The last approval carries it out.")
-    void approve(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
-        Optional<Outcome> approved = acting.perform(session -> {
-            Change change = changeOf(session, proposal);
-            if (change instanceof Change.Upgrade upgrade) {
-                requireOwnNodeSpeaks(upgrade.version(), session, acting);
+            description = "Approve proposals that you have read in 'status'. The last approval of each carries it out.")
+    void approve(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL, arity = "1..*") List<Long> numbers)
+            throws IOException {
+        List<Long> distinct = numbers.stream().distinct().toList();
+        if (distinct.size() > 1) {
+            acting.requirePlain("several proposals");
+            // A mistyped number is found before anything is signed.
+            try (Session session = acting.open()) {
+                distinct.forEach(number -> approvable(number, session, acting));
             }
-            return new Operation.Approve(proposal, change);
+        }
+        var failures = new ArrayList<String>();
+        for (long number : distinct) {
+            try {
+                approveOne(number, acting);
+            } catch (CommandException failure) {
+                if (distinct.size() == 1) {
+                    throw failure;
+                }
+                failures.add("proposal " + number + ": " + failure.getMessage());
+            }
+        }
+        require(failures.isEmpty(), String.join("; ", failures));
+    }
+
+    private static void approveOne(long number, Acting acting) throws IOException {
+        Optional<Outcome> approved = acting.perform(session -> {
+            Proposal proposal = approvable(number, session, acting);
+            if (acting.sends()) {
+                new Agenda(session, session.council()).describe(proposal).forEach(acting.home()::say);
+            }
+            return new Operation.Approve(number, proposal.change());
         });
         if (approved.isPresent()) {
-            acting.followUp(session -> enactmentIfCarried(proposal, session, acting.home()));
+            acting.followUp(session -> enactmentIfCarried(number, session, acting.home()));
         }
+    }
+
+    private static Proposal approvable(long number, Session session, Acting acting) {
+        Proposal proposal = proposalOf(session, number);
+        for (Change part : proposal.change().parts()) {
+            if (part instanceof Change.Upgrade upgrade) {
+                requireOwnNodeSpeaks(upgrade.version(), session, acting);
+            }
+        }
+        return proposal;
     }
 
     /** An action of its own, so that one receipt proves what was done. The read reflects the approval, so the last one sees them all. */
     private static Optional<Operation> enactmentIfCarried(long number, Session session, Home home) {
-        var agenda = new Agenda(session, session.governance());
+        var agenda = new Agenda(session, session.council());
         Optional<Proposal> open = agenda.find(number);
         open.filter(proposal -> !agenda.isCarried(proposal))
                 .map(agenda::standingOf)
@@ -271,29 +282,25 @@ public final class RosterCommands {
         return move;
     }
 
-    private static Change changeOf(Session session, long proposal) {
-        return governanceSince(proposal, session).proposals().stream()
-                .filter(open -> open.number() == proposal)
-                .map(Proposal::change)
-                .findFirst()
-                .orElseThrow(() -> new CommandException("there is no open proposal " + proposal));
-    }
-
     /** Another operator may have had the proposal's receipt a moment before the node that answers here has its block. */
-    private static Governance governanceSince(long proposal, Session session) {
-        Governance governance = session.governance();
-        for (int left = LAG_SECONDS; left > 0 && governance.proposalCount() <= proposal; left--) {
+    private static Proposal proposalOf(Session session, long number) {
+        CouncilState council = session.council();
+        for (int left = LAG_SECONDS; left > 0 && council.governance().proposalCount() <= number; left--) {
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
-            governance = session.governance();
+            council = session.council();
         }
-        return governance;
+        return council.proposals().stream()
+                .filter(open -> open.number() == number)
+                .findFirst()
+                .orElseThrow(() -> new CommandException("there is no open proposal " + number));
     }
 
     @Command(
             name = "enact",
             description = "Carry out a proposal that came to have enough approvals in another way, as by its deadline.")
     void enact(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
-        acting.perform(session -> new Operation.Enact(proposal, changeOf(session, proposal)));
+        acting.perform(session ->
+                new Operation.Enact(proposal, proposalOf(session, proposal).change()));
     }
 
     @Command(

@@ -11,7 +11,7 @@ import coop.tidewater.client.NodeClient;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
-import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.CouncilState;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,9 +54,9 @@ public final class StatusCommand implements Task {
             if (asked.stream().noneMatch(report -> report.join().serving())) {
                 throw new CommandException("no node is serving");
             }
-            Governance governance = session.governance();
-            new Agenda(session, governance).lines().forEach(online.home()::say);
-            online.home().say(Words.of(governance.archives()));
+            CouncilState council = session.council();
+            new Agenda(session, council).lines().forEach(online.home()::say);
+            online.home().say(Words.of(council.governance().archives()));
             usage(new QuotaReport(session)).forEach(online.home()::say);
         }
     }

@@ -45,6 +45,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletionException;
@@ -223,6 +224,9 @@ public final class Words {
 
     public static String of(Change change, Unit unit) {
         return switch (change) {
+            case Change.Bundle(String reason, List<Change> parts) ->
+                parts.stream().map(part -> of(part, unit)).collect(Collectors.joining("; and "))
+                        + (reason.isEmpty() ? "" : ", for the reason " + quoted(reason));
             case Change.Admit admit -> "admit " + of(admit.candidate().seat());
             case Change.Replace replace ->
                 "replace a seat by " + of(replace.candidate().seat());
@@ -381,6 +385,11 @@ public final class Words {
                 : size.toHours() >= 2
                         ? size.toHours() + " h"
                         : size.toMinutes() >= 2 ? size.toMinutes() + " min" : size.toSeconds() + " s";
+    }
+
+    /** Others' text within a sentence of ours. It cannot close its own quotation. */
+    public static String quoted(String text) {
+        return '"' + harmless(text).replaceAll("[\"\\u201c-\\u201f\\uff02]", "'") + '"';
     }
 
     /** Others' text must not be able to move the cursor, or to pass for a line of ours. */

@@ -117,8 +117,14 @@ public record Intention(
             // Its keys and the versions that it expects tell it from another.
             case WriteRecords sealed when sealed.turn().isPresent() -> sealed.withValues(_ -> new byte[0], 0);
             case Operation.Erase erase -> new Operation.Erase(erase.post());
-            case Operation.Propose(Change.Upgrade upgrade) ->
-                new Operation.Propose(new Change.Upgrade(upgrade.version(), 0));
+            case Operation.Propose(Change change) ->
+                new Operation.Propose(Change.of(
+                        change.parts().stream()
+                                .map(part -> part instanceof Change.Upgrade upgrade
+                                        ? new Change.Upgrade(upgrade.version(), 0)
+                                        : part)
+                                .toList(),
+                        change.reason()));
             default -> operation;
         };
         meant.encode(out);

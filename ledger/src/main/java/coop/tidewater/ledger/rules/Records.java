@@ -4,6 +4,8 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.CouncilRecord;
+import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
@@ -69,6 +71,27 @@ public interface Records {
     Governance governance();
 
     void setGovernance(Governance changed);
+
+    /** In block time. */
+    default CouncilState council() {
+        return new CouncilState(
+                governance(),
+                table(StateTable.COUNCIL).get(0).map(runningTime()::inBlockTime).orElse(CouncilRecord.EMPTY));
+    }
+
+    default void changeCouncil(UnaryOperator<CouncilRecord> change) {
+        CouncilRecord before = council().details();
+        CouncilRecord after = change.apply(before);
+        if (after.equals(before)) {
+            return;
+        }
+        Array<CouncilRecord> table = table(StateTable.COUNCIL);
+        if (table.count() == 0) {
+            table.add(runningTime().toStore(after));
+        } else {
+            table.set(0, runningTime().toStore(after));
+        }
+    }
 
     interface Array<T extends StateRecord> {
         long count();

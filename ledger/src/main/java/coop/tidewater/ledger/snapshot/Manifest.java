@@ -160,7 +160,8 @@ public final class Manifest {
 
     /** Peers that run an older release know no such table. */
     private static boolean isLeftOut(HotTable hot, StateSummary summary) {
-        return hot.kind() == PieceId.Kind.CARDS && hot.extentIn(summary).count() == 0;
+        return hot.kind().table.filter(Table::isUnknownToOlderReleases).isPresent()
+                && hot.extentIn(summary).count() == 0;
     }
 
     public byte[] bytes() {

@@ -47,7 +47,8 @@ public record PieceId(
         VOLUME_ROOTS(Table.VOLUME_ROOTS),
         PERIODS(Table.PERIODS),
         SEALING(Table.SEALING),
-        CARDS(Table.CARDS);
+        CARDS(Table.CARDS),
+        COUNCIL(Table.COUNCIL);
 
         /** The one whose records such a piece has. */
         final Optional<Table> table;

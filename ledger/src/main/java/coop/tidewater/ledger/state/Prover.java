@@ -92,6 +92,10 @@ final class Prover {
             case Query.OfSpace(long space) -> state.reading(() -> begun(spaces.prove(space)));
             case Query.OfGovernance() ->
                 state.reading(() -> begun(state.arrayOf(StateTable.GOVERNANCE).prove(0)));
+            case Query.OfCouncil() ->
+                state.reading(() -> begun(Stream.of(StateTable.GOVERNANCE, StateTable.COUNCIL)
+                        .flatMap(table -> state.arrayOf(table).prove(0).stream())
+                        .toList()));
             case Query.OfErasures(long number) ->
                 state.certifiedPosts().withErasures(() -> number, group -> begun(erasures.prove(number, group)));
             case Query.OfPeriod(long period) ->

@@ -78,9 +78,11 @@ public final class RocksFolder {
 
     /** Those that the store in that folder is to be opened with. */
     static List<String> familyNames(Path folder) {
-        boolean hasCards = familiesIn(folder).contains(Table.CARDS.name());
+        List<String> present = familiesIn(folder);
         return familyNames().stream()
-                .filter(name -> hasCards || !name.equals(Table.CARDS.name()))
+                .filter(name -> name.equals("default")
+                        || present.contains(name)
+                        || !Table.valueOf(name).isUnknownToOlderReleases())
                 .toList();
     }
 

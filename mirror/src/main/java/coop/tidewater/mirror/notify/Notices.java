@@ -3,9 +3,14 @@ package coop.tidewater.mirror.notify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.LedgerFeed;
 import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -64,6 +69,28 @@ public final class Notices implements AutoCloseable {
         access.pending()
                 .ifPresent(pending -> event.put(
                         "due", Instant.ofEpochMilli(pending.dueMillis()).toString()));
+    }
+
+    /** Tells the operator of each new proposal, and of its end. Only a co-op's mirror is given all of those. */
+    public void ofVotes(LedgerFeed.Entry entry) {
+        Outcome outcome = entry.leaf().outcome();
+        if (!outcome.succeeded() || !(entry.leaf().transaction() instanceof Action action)) {
+            return;
+        }
+        switch (action.operation()) {
+            case Operation.Propose(Change change) ->
+                describe(
+                        change,
+                        event("proposal", entry.position())
+                                .put("proposal", outcome.created().orElseThrow()));
+            case Operation.Enact(long number, Change change) ->
+                describe(change, event("enacted", entry.position()).put("proposal", number));
+            default -> {}
+        }
+    }
+
+    private static void describe(Change change, ObjectNode event) {
+        event.put("changes", change.title()).put("reason", change.reason());
     }
 
     /** After each read of an account, at that position. A device whose key has left hears of that, and then no more. */

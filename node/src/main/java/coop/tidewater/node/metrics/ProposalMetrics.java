@@ -2,11 +2,10 @@ package coop.tidewater.node.metrics;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Proposal;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.List;
-import java.util.Locale;
 
 /** One series for each open proposal, so that an alert can say which waits for whom. */
 record ProposalMetrics(int seat, Ledger ledger) {
@@ -20,25 +19,17 @@ record ProposalMetrics(int seat, Ledger ledger) {
     }
 
     private void report(GaugeWithCallback.Callback report) {
-        for (Proposal proposal : open()) {
-            int needed = proposal.approvalsNeeded(ledger.head().nextRoster(), nowMillis());
-            report.call(
-                    Math.max(0, needed - proposal.approvers().size()),
-                    String.valueOf(proposal.number()),
-                    proposal.change()
-                            .getClass()
-                            .getSimpleName()
-                            .replaceAll("(?<=.)(?=\\p{Upper})", " ")
-                            .toLowerCase(Locale.ROOT),
-                    String.valueOf(proposal.approvers().contains(seat)));
-        }
-    }
-
-    private List<Proposal> open() {
         try {
-            return ledger.governance().proposalsOpenAt(nowMillis());
+            CouncilState council = ledger.council();
+            for (Proposal proposal : council.proposalsOpenAt(nowMillis())) {
+                report.call(
+                        council.votesLacking(proposal, nowMillis()),
+                        String.valueOf(proposal.number()),
+                        proposal.change().title(),
+                        String.valueOf(proposal.approvers().contains(seat)));
+            }
         } catch (NotHeldException noStateYet) {
-            return List.of();
+            // It knows of no proposal.
         }
     }
 

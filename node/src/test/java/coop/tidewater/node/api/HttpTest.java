@@ -237,7 +237,7 @@ class HttpTest extends OverHttp {
         var submitted = post("/v1/actions", asJson(action)).join();
         assertFits(json(submitted.body()), document.at("/components/schemas/Receipt"), document);
         assertFits(json(get("/nowhere").body()), document.at("/components/schemas/Problem"), document);
-        assertThat(get("/metrics").body()).contains("commons_api_reads_total 13.0");
+        assertThat(get("/metrics").body()).contains("commons_api_reads_total 14.0");
         assertThat(get("/").body()).contains("Commons Ledger");
     }
 

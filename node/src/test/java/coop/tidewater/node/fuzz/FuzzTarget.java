@@ -43,6 +43,7 @@ import coop.tidewater.protocol.proof.UnprovedException;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.CouncilRecord;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Space;
@@ -294,6 +295,7 @@ enum FuzzTarget {
         unlessRejected(() -> canonical(input, Stripe::decode, Stripe::encode));
         unlessRejected(() -> Specimens.STRIPE.stripe().has(canonical(input, Cell::decode, Cell::encode)));
         unlessRejected(() -> canonical(input, Governance::decode, Governance::encode));
+        unlessRejected(() -> canonical(input, CouncilRecord::decode, CouncilRecord::encode));
         unlessRejected(() -> canonical(input, Anchor::decode, Anchor::encode));
         unlessRejected(() -> canonical(input, Genesis::decode, Genesis::encode));
     }

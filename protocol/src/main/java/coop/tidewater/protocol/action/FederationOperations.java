@@ -60,9 +60,11 @@ public sealed interface FederationOperations permits Operation {
 
         @Override
         public Optional<Credit> credit(long signer) {
-            return change instanceof Change.Issue(long recipient, long amount)
-                    ? Optional.of(new Credit(Credit.NOBODY, recipient, amount, ""))
-                    : Optional.empty();
+            return change.parts().stream()
+                    .filter(Change.Issue.class::isInstance)
+                    .map(Change.Issue.class::cast)
+                    .map(issue -> new Credit(Credit.NOBODY, issue.recipient(), issue.amount(), ""))
+                    .findFirst();
         }
 
         @Override

@@ -8,6 +8,8 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.CardGroup;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.CouncilRecord;
+import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberPage;
@@ -95,6 +97,15 @@ final class ProofReader {
 
     Optional<Governance> governance() {
         return next(StateTable.GOVERNANCE, 0);
+    }
+
+    Optional<CouncilState> council() {
+        return governance()
+                .map(governance -> new CouncilState(
+                        governance,
+                        next(StateTable.COUNCIL, 0)
+                                .map(runningTime::inBlockTime)
+                                .orElse(CouncilRecord.EMPTY)));
     }
 
     Optional<Post> postRecord(long number) {

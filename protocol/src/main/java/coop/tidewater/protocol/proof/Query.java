@@ -9,6 +9,7 @@ import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NumberedAccount;
@@ -58,6 +59,7 @@ public sealed interface Query<T> {
             case 13 -> OfEntries.decode(Sorts.withTag(in.octet()), in);
             case 14 -> new OfListedCard(in.varint());
             case 15 -> new OfTenants(in.varint(), in.varint(), in.varint(OfEntries.MAX_LIMIT));
+            case 16 -> new OfCouncil();
             case 20 -> new OfPage(in.varint());
             case 21 -> new OfErasures(in.varint());
             case 22 -> new OfPostRecord(in.varint());
@@ -236,6 +238,19 @@ public sealed interface Query<T> {
         @Override
         public void encode(Encoder out) {
             out.octet(5);
+        }
+    }
+
+    /** Releases before version 4 do not know it. */
+    record OfCouncil() implements Query<CouncilState> {
+        @Override
+        public Optional<CouncilState> open(StateProof proof, BlockHeader block) {
+            return read(proof, block, ProofReader::council);
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(16);
         }
     }
 

@@ -14,14 +14,50 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** What the operators can decide together. */
 public sealed interface Change {
     void encode(Encoder out);
 
+    /** What it consists of, in order. None is a {@link Bundle}. */
+    default List<Change> parts() {
+        return List.of(this);
+    }
+
+    /** The proposer's words, or empty. */
+    default String reason() {
+        return "";
+    }
+
+    /** Its kinds, as in "admit, set budget". */
+    default String title() {
+        return parts().stream()
+                .map(part -> part.getClass()
+                        .getSimpleName()
+                        .replaceAll("(?<=.)(?=\\p{Upper})", " ")
+                        .toLowerCase(Locale.ROOT))
+                .distinct()
+                .collect(Collectors.joining(", "));
+    }
+
+    /** In the plain form if that says all, which every version reads. */
+    static Change of(List<Change> parts, String reason) {
+        return parts.size() == 1 && reason.isEmpty() ? parts.getFirst() : new Bundle(reason, parts);
+    }
+
     static Change decode(Decoder in) {
         int kind = in.octet();
+        return kind == Bundle.KIND
+                ? new Bundle(
+                        in.text(Bundle.MAX_REASON_BYTES),
+                        in.list(Bundle.MAX_PARTS, part -> decodePart(part.octet(), part)))
+                : decodePart(kind, in);
+    }
+
+    private static Change decodePart(int kind, Decoder in) {
         return switch (kind) {
             case 1 -> new Admit(Candidate.decode(in));
             case 2 -> new Remove(in.varint(Seat.MAX_ID));
@@ -38,6 +74,55 @@ public sealed interface Change {
             case 30 -> new Upgrade(in.varint(Integer.MAX_VALUE), in.varint());
             default -> throw new MalformedException("there is no change of kind " + kind);
         };
+    }
+
+    /** Changes that are decided by one vote, and made in their order, all or none. Since version 4. */
+    record Bundle(String reason, List<Change> parts) implements Change {
+        public static final int MAX_PARTS = 64;
+        public static final int MAX_REASON_BYTES = 500;
+        public static final int MAX_BYTES = 4 << 10;
+        private static final int KIND = 40;
+
+        public Bundle {
+            PlainText.require(reason, MAX_REASON_BYTES, "a reason");
+            require(!parts.isEmpty() && parts.size() <= MAX_PARTS, "a proposal has from 1 to 64 changes");
+            require(parts.size() > 1 || !reason.isEmpty(), "one change without a reason is no list");
+            require(parts.stream().noneMatch(Bundle.class::isInstance), "a list of changes holds no list");
+            // An action has one line in a statement.
+            require(
+                    parts.stream().filter(Issue.class::isInstance).count() <= 1,
+                    "a proposal issues credits to one account");
+            List<Integer> seats =
+                    parts.stream().flatMap(part -> seatOf(part).stream()).toList();
+            require(
+                    seats.stream().distinct().count() == seats.size(),
+                    "a proposal admits, removes or replaces a seat once");
+            require(sizeOf(reason, parts) <= MAX_BYTES, "a proposal has at most 4,096 bytes");
+            parts = List.copyOf(parts);
+        }
+
+        public int size() {
+            return sizeOf(reason, parts);
+        }
+
+        private static int sizeOf(String reason, List<Change> parts) {
+            return new Encoder().text(reason).list(parts, Change::encode).size();
+        }
+
+        private static Optional<Integer> seatOf(Change part) {
+            return switch (part) {
+                case Admit(Candidate candidate) -> Optional.of(candidate.seat().id());
+                case Replace(Candidate candidate) ->
+                    Optional.of(candidate.seat().id());
+                case Remove(int seat) -> Optional.of(seat);
+                default -> Optional.empty();
+            };
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            out.octet(KIND).text(reason).list(parts, Change::encode);
+        }
     }
 
     /** Seats a new node, or one that was removed or suspended. */

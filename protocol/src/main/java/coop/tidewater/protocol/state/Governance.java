@@ -94,7 +94,7 @@ public record Governance(
                 .orElse(seat.address());
     }
 
-    /** The record keeps those that have lapsed until it next changes. */
+    /** Only those of one change and no reason. {@link CouncilState} has all. */
     public List<Proposal> proposalsOpenAt(long timeMillis) {
         return proposals.stream()
                 .filter(proposal -> proposal.isOpenAt(timeMillis))

@@ -12,6 +12,9 @@ public record Proposal(long number, int proposer, long timeMillis, Change change
     /** So that nobody can crowd out the others'. One more displaces only a proposal that its proposer no longer approves. */
     public static final int MAX_OPEN_PER_OPERATOR = 16;
 
+    /** Of the lists of changes among those. Every reader of the council fetches them all. */
+    public static final int MAX_BUNDLED_BYTES_PER_OPERATOR = 2 * Change.Bundle.MAX_BYTES;
+
     public static final long LIFETIME_MILLIS = 30L * 24 * 60 * 60 * 1000;
 
     public boolean isOpenAt(long nowMillis) {
@@ -19,12 +22,9 @@ public record Proposal(long number, int proposer, long timeMillis, Change change
     }
 
     public int approvalsNeeded(Roster roster, long nowMillis) {
-        boolean isEarly = change instanceof Change.Upgrade upgrade && nowMillis < upgrade.deadlineMillis();
+        boolean isEarly = change.parts().stream()
+                .anyMatch(part -> part instanceof Change.Upgrade upgrade && nowMillis < upgrade.deadlineMillis());
         return isEarly ? Math.ceilDiv(9 * roster.size(), 10) : roster.supermajority();
-    }
-
-    public boolean isCarried(Roster roster, long nowMillis) {
-        return approvers.size() >= approvalsNeeded(roster, nowMillis);
     }
 
     public Proposal approvedBy(int seat) {

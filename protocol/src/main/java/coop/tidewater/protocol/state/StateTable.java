@@ -35,8 +35,11 @@ public record StateTable<T extends StateRecord>(int number, Function<Decoder, T>
     /** Empty before version 4. It may end before the accounts do, while it catches up. */
     public static final StateTable<CardGroup> CARDS = new StateTable<>(10, CardGroup::decode, true);
 
-    public static final List<StateTable<?>> ALL =
-            List.of(ACCOUNTS, SPACES, POSTS, GOVERNANCE, COOPS, NUMBER_PAGES, RUNS, ERASURES, PERIODS, SEALING, CARDS);
+    /** It has one record, or none until version 4 first needs it. */
+    public static final StateTable<CouncilRecord> COUNCIL = new StateTable<>(11, CouncilRecord::decode, true);
+
+    public static final List<StateTable<?>> ALL = List.of(
+            ACCOUNTS, SPACES, POSTS, GOVERNANCE, COOPS, NUMBER_PAGES, RUNS, ERASURES, PERIODS, SEALING, CARDS, COUNCIL);
 
     /** Of any bytes, since a peer's are hashed before they are believed. */
     public Hash leafHash(byte[] bytes, int start, int length) {

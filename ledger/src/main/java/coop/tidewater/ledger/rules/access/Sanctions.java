@@ -39,7 +39,7 @@ public final class Sanctions {
     }
 
     /** A seat always keeps its vote, and its power to undo a freeze. */
-    public Verdict checkFreezing(long number, boolean frozen) {
+    private Verdict checkFreezing(long number, boolean frozen) {
         if (records.accounts().get(number).isEmpty()) {
             return Verdict.NO_SUCH_ACCOUNT;
         }

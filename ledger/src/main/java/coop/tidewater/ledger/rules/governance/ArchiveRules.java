@@ -48,26 +48,29 @@ public final class ArchiveRules {
     }
 
     /** Each co-op counts once, so that the number required is one of co-ops. */
-    Verdict check(Change.SetArchive change) {
+    Verdict check(Change.SetArchive change, Archives before) {
         if (records.accounts().get(change.account()).isEmpty()) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
         if (change.address().isEmpty()) {
-            return archives().signingAs(change.account()).isPresent() ? Verdict.DONE : Verdict.NOT_AN_ARCHIVE;
+            return before.signingAs(change.account()).isPresent() ? Verdict.DONE : Verdict.NOT_AN_ARCHIVE;
         }
-        List<Archive> others = archives().without(change.account()).listed();
+        List<Archive> others = before.without(change.account()).listed();
         if (others.stream().anyMatch(other -> coopOf(other.account()) == coopOf(change.account()))) {
             return Verdict.COOP_HAS_AN_ARCHIVE;
         }
         return others.size() < Archives.MAX_LISTED ? Verdict.DONE : Verdict.TOO_MANY_SEATS;
     }
 
-    /** One that has moved attests anew. */
     void enact(Change.SetArchive change) {
-        set(
-                change.address().isEmpty()
-                        ? archives().without(change.account())
-                        : archives().with(new Archive(change.account(), change.address())));
+        set(after(change, archives()));
+    }
+
+    /** One that has moved attests anew. */
+    static Archives after(Change.SetArchive change, Archives before) {
+        return change.address().isEmpty()
+                ? before.without(change.account())
+                : before.with(new Archive(change.account(), change.address()));
     }
 
     void require(int count) {

@@ -16,11 +16,14 @@ import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Proposal;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -80,21 +83,30 @@ public final class Council {
         if (verdict != Verdict.DONE) {
             return Outcome.of(verdict);
         }
-        List<Proposal> own =
-                openProposals().filter(proposal -> proposal.proposer() == seat).toList();
-        if (own.size() == Proposal.MAX_OPEN_PER_OPERATOR) {
-            Optional<Proposal> givenUp = own.stream()
-                    .filter(open -> !open.approvers().contains(seat))
+        var proposal = new Proposal(governance().proposalCount(), seat, timeMillis, change, List.of(seat));
+        var kept = new ArrayList<>(
+                Stream.concat(openProposals(), Stream.of(proposal)).toList());
+        while (!hasRoom(seat, kept)) {
+            Optional<Proposal> givenUp = kept.stream()
+                    .filter(open -> open.proposer() == seat && !open.approvers().contains(seat))
                     .findFirst();
             if (givenUp.isEmpty()) {
                 return Outcome.of(Verdict.TOO_MANY_PROPOSALS);
             }
-            withdraw(givenUp.get());
+            kept.remove(givenUp.get());
         }
-        var proposal = new Proposal(governance().proposalCount(), seat, timeMillis, change, List.of(seat));
-        keep(Stream.concat(openProposals(), Stream.of(proposal)));
+        keep(kept.stream());
         change(governance -> governance.withProposalCount(proposal.number() + 1));
         return Outcome.creating(proposal.number());
+    }
+
+    private static boolean hasRoom(int seat, List<Proposal> open) {
+        List<Proposal> own =
+                open.stream().filter(proposal -> proposal.proposer() == seat).toList();
+        int bundledBytes = own.stream()
+                .mapToInt(proposal -> proposal.change() instanceof Change.Bundle bundle ? bundle.size() : 0)
+                .sum();
+        return own.size() <= Proposal.MAX_OPEN_PER_OPERATOR && bundledBytes <= Proposal.MAX_BUNDLED_BYTES_PER_OPERATOR;
     }
 
     public Outcome approve(int seat, long number, Change change) {
@@ -125,26 +137,27 @@ public final class Council {
     }
 
     private Verdict enact(Proposal proposal) {
-        // Approvals go when their operator does, so all of these are by the present operators.
-        if (!proposal.isCarried(governance().roster(), timeMillis)) {
+        if (!records.council().isCarried(proposal, timeMillis)) {
             return Verdict.APPROVALS_LACKING;
         }
+        List<Change> parts = proposal.change().parts();
         Verdict verdict = check(proposal.change());
+        verdict = verdict == Verdict.DONE ? periods.allows(parts) : verdict;
         if (verdict != Verdict.DONE) {
             return verdict;
         }
-        if (proposal.change() instanceof Change.Remove(int leaving) && !periods.allowsRemoving(leaving)) {
-            return Verdict.TOO_FEW_SEATS;
-        }
-        if (proposal.change() instanceof Change.Admit && !periods.allowsAdmitting()) {
-            return Verdict.TOO_MANY_SEATS;
-        }
         // This check takes a millisecond, so it is made only for a supermajority, and only once.
         withdraw(proposal);
-        if (!provesPossession(proposal.change())) {
+        if (!parts.stream().allMatch(Council::provesPossession)) {
             return Verdict.POSSESSION_UNPROVED;
         }
-        switch (proposal.change()) {
+        make(proposal.change());
+        return Verdict.DONE;
+    }
+
+    private void make(Change change) {
+        switch (change) {
+            case Change.Bundle bundle -> bundle.parts().forEach(this::make);
             case Change.Admit(Candidate candidate) -> {
                 periods.forgetHoldsOf(candidate.seat().id());
                 seat(candidate.seat());
@@ -162,47 +175,10 @@ public final class Council {
             case Change.RequireArchives(int count) -> archives.require(count);
             case Change.ReleaseHistory _ -> archives.releaseAll();
         }
-        return Verdict.DONE;
     }
 
-    /** Asked when a change is proposed, and again when it is enacted, since others may have come between. */
-    private Verdict check(Change change) {
-        int size = governance().roster().size();
-        return switch (change) {
-            case Change.Admit(Candidate candidate)
-            when isSeated(candidate.seat().id()) -> Verdict.SEAT_TAKEN;
-            case Change.Admit admit when size == Roster.MAX_SEATS -> Verdict.TOO_MANY_SEATS;
-            case Change.Admit(Candidate candidate) -> checkKeys(candidate.seat());
-            case Change.Replace(Candidate candidate)
-            when !isSeated(candidate.seat().id()) -> Verdict.NO_SUCH_SEAT;
-            case Change.Replace(Candidate candidate) -> checkKeys(candidate.seat());
-            case Change.Upgrade _ -> Verdict.DONE;
-            case Change.Remove(int seat) when !isSeated(seat) -> Verdict.NO_SUCH_SEAT;
-            case Change.Remove remove -> size > Governance.MIN_SEATS ? Verdict.DONE : Verdict.TOO_FEW_SEATS;
-            case Change.Issue issue
-            when records.accounts().get(issue.recipient()).isEmpty() -> Verdict.NO_SUCH_ACCOUNT;
-            case Change.Issue issue
-            when records.accounts().get(issue.recipient()).orElseThrow().isRetired() -> Verdict.ACCOUNT_CLOSED;
-            case Change.Issue issue ->
-                issue.amount() <= CreditRules.roomInTheSupply(records) ? Verdict.DONE : Verdict.SUPPLY_OVERFLOW;
-            case Change.SetFrozen(long account, boolean frozen) -> sanctions.checkFreezing(account, frozen);
-            case Change.SetCeiling ceiling -> CreditRules.check(ceiling, records);
-            case Change.SetArchive archive -> archives.check(archive);
-            case Change.RequireArchives _, Change.ScaleBudgets _ -> Verdict.DONE;
-            case Change.ReleaseHistory release -> archives.check(release);
-            case Change.SetBudget budget -> meter.hasCoop(budget.coop()) ? Verdict.DONE : Verdict.NO_SUCH_SEAT;
-        };
-    }
-
-    private Verdict checkKeys(Seat seat) {
-        if (governance().hasConvicted(seat.nodeKey())) {
-            return Verdict.KEY_DISGRACED;
-        }
-        boolean inUse = seatsOtherThan(seat.id())
-                .anyMatch(other -> other.nodeKey().equals(seat.nodeKey())
-                        || other.blockKey().equals(seat.blockKey())
-                        || other.operatorKey().equals(seat.operatorKey()));
-        return inUse ? Verdict.KEY_IN_USE : Verdict.DONE;
+    Verdict check(Change change) {
+        return new Prospect(records, meter, archives).check(change);
     }
 
     private static boolean provesPossession(Change change) {
@@ -263,16 +239,12 @@ public final class Council {
         return governance().roster().seats().stream().filter(seat -> seat.id() != id);
     }
 
-    private boolean isSeated(int id) {
-        return governance().roster().creatorOf(id) >= 0;
-    }
-
     private Stream<Proposal> openProposals() {
-        return governance().proposalsOpenAt(timeMillis).stream();
+        return records.council().proposalsOpenAt(timeMillis).stream();
     }
 
     private Optional<Proposal> find(long number) {
-        return openProposals().filter(proposal -> proposal.number() == number).findFirst();
+        return records.council().openProposal(number, timeMillis);
     }
 
     private void withdraw(Proposal withdrawn) {
@@ -280,7 +252,10 @@ public final class Council {
     }
 
     private void keep(Stream<Proposal> proposals) {
-        change(governance -> governance.withProposals(
-                proposals.filter(proposal -> !proposal.approvers().isEmpty()).toList()));
+        Map<Boolean, List<Proposal>> byForm = proposals
+                .filter(proposal -> !proposal.approvers().isEmpty())
+                .collect(Collectors.partitioningBy(proposal -> proposal.change() instanceof Change.Bundle));
+        change(governance -> governance.withProposals(byForm.getOrDefault(false, List.of())));
+        records.changeCouncil(details -> details.withBundles(byForm.getOrDefault(true, List.of())));
     }
 }

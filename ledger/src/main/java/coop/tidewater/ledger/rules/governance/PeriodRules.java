@@ -2,16 +2,19 @@ package coop.tidewater.ledger.rules.governance;
 
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.shards.StripeLayout;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.history.Hold;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.history.Periods;
 import coop.tidewater.protocol.history.Sealing;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.StateTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -133,13 +136,29 @@ public final class PeriodRules {
         });
     }
 
-    boolean allowsRemoving(int seat) {
-        return allAllow(seal -> outlasts(seal, seal.holders().contains(seat) ? 1 : 0, roster().size() - 1));
+    /**
+     * Whether the history outlasts each of these changes, after those before it. A newcomer holds nothing yet, and may be the one more fault
+     * that the larger roster allows.
+     */
+    Verdict allows(List<Change> changes) {
+        var leaving = new ArrayList<Integer>();
+        int size = roster().size();
+        for (Change change : changes) {
+            if (change instanceof Change.Remove(int seat) && roster().creatorOf(seat) >= 0) {
+                leaving.add(seat);
+                if (!allOutlast(leaving, --size)) {
+                    return Verdict.TOO_FEW_SEATS;
+                }
+            } else if (change instanceof Change.Admit && !allOutlast(leaving, ++size)) {
+                return Verdict.TOO_MANY_SEATS;
+            }
+        }
+        return Verdict.DONE;
     }
 
-    /** A newcomer holds nothing yet, and may be the one more fault that the larger roster allows. */
-    boolean allowsAdmitting() {
-        return allAllow(seal -> outlasts(seal, 0, roster().size() + 1));
+    private boolean allOutlast(List<Integer> leaving, int seats) {
+        return allAllow(seal -> outlasts(
+                seal, (int) leaving.stream().filter(seal.holders()::contains).count(), seats));
     }
 
     /** By a sample. A period that is lost already must not fix the roster for ever. */

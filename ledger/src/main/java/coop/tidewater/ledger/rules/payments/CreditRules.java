@@ -10,10 +10,10 @@ import coop.tidewater.protocol.action.SetCreditLimit;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
-import coop.tidewater.protocol.state.Coop;
 import coop.tidewater.protocol.state.CoopCredit;
 import coop.tidewater.protocol.state.CreditLine;
 import coop.tidewater.protocol.tree.Sorts;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -119,19 +119,18 @@ public final class CreditRules {
                                 meter.sum(coop.backing().backed(), after.backed() - before.backed()))));
     }
 
-    public static Verdict check(Change.SetCeiling change, Records records) {
-        if (!change.coops().stream()
-                .allMatch(coop -> records.coops().get(coop).flatMap(Coop::tree).isPresent())) {
-            return Verdict.NO_SUCH_SEAT;
-        }
-        long room = roomInTheSupply(records);
-        for (int coop : change.coops()) {
-            room -= Math.max(0, change.ceiling() - mostBackedBy(coop, records));
+    /** Whether the supply can still be counted after so much is issued, and these co-ops, of which some may be new, get these ceilings. */
+    public static boolean hasRoomFor(long issued, Map<Integer, Long> ceilings, Records records) {
+        long room = roomInTheSupply(records) - issued;
+        for (Map.Entry<Integer, Long> ceiling : ceilings.entrySet()) {
             if (room < 0) {
-                return Verdict.SUPPLY_OVERFLOW;
+                return false;
             }
+            int coop = ceiling.getKey();
+            room -= Math.max(
+                    0, ceiling.getValue() - (coop < records.coops().count() ? mostBackedBy(coop, records) : 0));
         }
-        return Verdict.DONE;
+        return room >= 0;
     }
 
     public static void enact(Change.SetCeiling change, Records records) {
@@ -145,7 +144,7 @@ public final class CreditRules {
     }
 
     /** How much more can be issued, or voted as ceilings. */
-    public static long roomInTheSupply(Records records) {
+    private static long roomInTheSupply(Records records) {
         return Long.MAX_VALUE
                 - records.governance().supply()
                 - LongStream.range(0, records.coops().count())

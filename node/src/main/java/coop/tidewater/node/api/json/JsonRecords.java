@@ -21,6 +21,7 @@ import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.Archives;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Coop;
+import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.CreditLine;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Listing;
@@ -71,6 +72,7 @@ final class JsonRecords {
             case Entries.Range<?, ?> range -> range(range);
             case WholePost post -> post(post);
             case Governance governance -> governance(governance);
+            case CouncilState council -> council(council);
             case Roster roster ->
                 Json.object()
                         .put("epoch", roster.epoch())
@@ -275,6 +277,11 @@ final class JsonRecords {
                 .set("archives", archives(governance.archives(), governance.roster()));
     }
 
+    private static ObjectNode council(CouncilState council) {
+        return governance(council.governance())
+                .set("proposals", Json.array(council.proposals(), JsonRecords::proposal));
+    }
+
     private static ObjectNode archives(Archives archives, Roster roster) {
         return Json.object()
                 .put("required", archives.required())
@@ -313,6 +320,10 @@ final class JsonRecords {
 
     private static ObjectNode change(Change change) {
         return switch (change) {
+            case Change.Bundle bundle ->
+                Json.object()
+                        .put("reason", bundle.reason())
+                        .set("changes", Json.array(bundle.parts(), JsonRecords::change));
             case Change.Admit admit ->
                 Json.object().set("admit", seat(admit.candidate().seat()));
             case Change.Replace replace ->

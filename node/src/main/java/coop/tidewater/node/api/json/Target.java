@@ -160,6 +160,7 @@ public final class Target {
                     case "accounts/*/rents-owed" -> claims(Sorts.RENTS_OWED, account(name));
                     case "accounts/*/wards" -> list(Sorts.WARDS, account(name));
                     case "governance" -> read(new Query.OfGovernance());
+                    case "council" -> read(new Query.OfCouncil());
                     case "receipts/*" -> new Request.FetchReceipt(Hash.fromHex(name));
                     case "state-hash/*" -> new Request.StateHashAt(number(name));
                     case "blocks" -> new Request.Blocks(parameter("from", 1));

@@ -61,7 +61,7 @@ public record Terms(Cost cost, Audience audience, long minPosition) {
 
     private static Terms of(Query<?> query, long at) {
         return switch (query) {
-            case Query.OfGovernance _ -> new Terms(DISK, ANYONE, at);
+            case Query.OfGovernance _, Query.OfCouncil _ -> new Terms(DISK, ANYONE, at);
             case Query.OfListedCard _ -> new Terms(MEMORY, ANYONE, at);
             case Query.OfCard card -> new Terms(MEMORY, new Audience.OfOldCard(card.account()), at);
             case Query.OfAccess access -> new Terms(DISK, new Audience.Guardians(access.account()), at);
