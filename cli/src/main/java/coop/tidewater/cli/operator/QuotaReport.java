@@ -46,6 +46,8 @@ record QuotaReport(Session session) {
         Coop coop = session.find(new Query.OfCoop(id), "co-op " + id);
         return List.of(
                 "Co-op " + id + " has " + Words.of(coop.budget()) + " (proved at " + session.asOf() + ").",
+                "  It backs " + session.unit().format(coop.backing().backed()) + " of credit, of a ceiling of "
+                        + session.unit().format(coop.backing().ceiling()) + ".",
                 "  It uses " + describe(coop));
     }
 
