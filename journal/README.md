@@ -936,3 +936,4 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [upgrade-1](bug-upgrade-1-a-slow-clock-blocks-the-outbox.md) In a private network, a device whose clock was an hour behind could never settle an expired action
 - [user-1](bug-user-1-a-first-rent-paid-ahead.md) A first rent that was paid ahead was collected again
 - [user-2](bug-user-2-a-total-became-a-member.md) A register's total became a member, and was paid
+- [A definite answer](v4-a-definite-answer.md) A deadline that needs no clock, and the proof that an action has expired

@@ -12,6 +12,8 @@ import { concat, decode, Reader, toHex } from "../src/wire.ts";
 export interface Conduct {
   /** Is told of each action that is on its way to the node, and says whether the node's answer gets through. */
   readonly onAction?: (action: string) => boolean;
+  /** It acknowledges no action, and passes none on. `onAction` is still told. */
+  readonly swallows?: boolean;
   readonly forge?: (reply: Reply) => Reply;
   /** The positions that its feed leaves out. That ends with the first entry after them. */
   readonly omits?: readonly bigint[];
@@ -43,11 +45,11 @@ export class Relay {
   async #pass(request: IncomingMessage, response: ServerResponse): Promise<void> {
     const body = request.method === "POST" ? Uint8Array.from(await buffer(request)) : undefined;
     const headers = { "content-type": request.headers["content-type"] ?? "" };
-    const answering = fetch(this.node + request.url, { method: request.method, headers, body });
     const asked = body && TaggedRequest.read(new Reader(body)).request;
     if (asked) this.asked.push(asked.kind);
     const getsThrough = !asked || !("action" in asked) || (this.conduct.onAction?.(toHex(asked.action)) ?? true);
-    const answer = await answering;
+    if (asked && "action" in asked && this.conduct.swallows) return;
+    const answer = await fetch(this.node + request.url, { method: request.method, headers, body });
     if (this.conduct.omits && request.url?.startsWith("/v1/feed"))
       return void response.writeHead(answer.status).end(await feedWithout(this.conduct.omits, answer));
     const bytes = new Uint8Array(await answer.arrayBuffer());

@@ -1,4 +1,5 @@
 import { Action } from "./actions.ts";
+import { BlockTime } from "./block-time.ts";
 import type { CertifiedHeader, Header } from "./blocks.ts";
 import { hash, type Signer } from "./crypto.ts";
 import { discover, type Found } from "./discovery.ts";
@@ -18,15 +19,17 @@ import { decode, whole } from "./wire.ts";
 
 /** A network makes a block every few seconds even when idle. The rest is room for clocks that are a little off. */
 export const MAX_AGE_MILLIS = 30_000;
-const MARKS = 1n << 14n;
-/** One for the whole program. Another begins elsewhere. */
-let nextMark = BigInt(Math.floor(Math.random() * Number(MARKS)));
 /** How long a current answer is sought once there is an old one. A wrong clock makes every answer seem old. */
 const SEARCH_FOR_CURRENT_MILLIS = 3_000;
 const BATCH_PATIENCE_MILLIS = 10_000;
-const LATEST_TIME = 2n ** 63n - 1n;
+const LOOK_MILLIS = 2_000;
 
 const isOfCard = (question: Query<unknown>["question"]) => question.kind === "card" || question.kind === "access";
+
+export interface Asking extends Trying {
+  /** Only a block of a later time will do. */
+  readonly after?: bigint;
+}
 
 export interface ClientOptions {
   /** The network id in hexadecimal: the only thing that is trusted. */
@@ -43,10 +46,12 @@ export interface ClientOptions {
 export class Client {
   readonly verifier: Verifier;
   readonly nodes: Nodes;
+  readonly time = new BlockTime((turn) => this.#lookAtTheTime(turn));
   readonly #keys = new ReadingKeys();
   readonly #gatherer = new Gatherer();
   #seen: Seen;
-  #newestBlockTime = 0n;
+  /** After a search for a current answer has failed. If this clock is ahead, another would only cost each read three seconds. */
+  #clockDoubtedUntil = 0;
 
   constructor({ network, nodes, position = 0n, leastPatienceMillis = LEAST_PATIENCE_MILLIS }: ClientOptions) {
     this.verifier = Verifier.of(network);
@@ -199,7 +204,11 @@ export class Client {
   }
 
   /** Several reads in one exchange. Each reports its own position. */
-  async readAll<T>(asked: readonly Query<T>[], trying: Trying = {}): Promise<Reading<T>[]> {
+  readAll<T>(asked: readonly Query<T>[], trying: Asking = {}): Promise<Reading<T>[]> {
+    return this.#readAll(asked, trying);
+  }
+
+  async #readAll<T>(asked: readonly Query<T>[], trying: Asking & { isClockDoubted?: boolean }): Promise<Reading<T>[]> {
     const hasNoCards = asked.some(({ question }) => isOfCard(question)) && (await this.isInVersion1(trying));
     // There an account is its own card.
     const questions = asked.map(({ question }) =>
@@ -234,17 +243,21 @@ export class Client {
       const { height, time } = claims
         .map(({ anchor }) => anchor.header)
         .reduce((oldest, each) => (each.height < oldest.height ? each : oldest));
-      const age = Math.max(Date.now(), Number(this.#newestBlockTime)) - Number(time);
+      if (time <= (trying.after ?? -1n)) throw new Setback(link.address, "behind", "its block is too early");
+      const age = Math.max(Date.now(), Number(this.time.newest)) - Number(time);
       if (age <= MAX_AGE_MILLIS) return readings;
+      if (trying.isClockDoubted && this.time.newest - time <= MAX_AGE_MILLIS) return readings;
       throw new SecondBest(link.address, "outdated", new Outdated(readings, age), height, SEARCH_FOR_CURRENT_MILLIS);
     }, trying);
   }
 
   /** The same, but it gives the newest answers however old they are. Show their time with them. */
-  readNewest<T>(asked: readonly Query<T>[], trying: Trying = {}): Promise<Reading<T>[]> {
-    return this.readAll(asked, trying).catch((error) => {
-      if (error instanceof Outdated) return error.readings;
-      throw error;
+  readNewest<T>(asked: readonly Query<T>[], trying: Asking = {}): Promise<Reading<T>[]> {
+    const isClockDoubted = performance.now() < this.#clockDoubtedUntil;
+    return this.#readAll(asked, { ...trying, isClockDoubted }).catch((error) => {
+      if (!(error instanceof Outdated)) throw error;
+      this.#clockDoubtedUntil = performance.now() + MAX_AGE_MILLIS;
+      return error.readings;
     });
   }
 
@@ -263,22 +276,22 @@ export class Client {
     }
   }
 
-  /**
-   * An expiry that is at least that far off, whether our clock is wrong or the ledger's. It also makes an action's bytes
-   * new, whatever a node has shown us, so it takes some of our clock even when block time is ahead and may stand still.
-   * It ends in a mark, or two equal payments that got one number at one moment would be one, with a receipt for each.
-   */
+  /** At least that far off, whether our clock is wrong or the ledger's. No two are equal. */
   expiryAfter(lifeMillis: number): bigint {
-    const [own, life] = [BigInt(Date.now()), whole(lifeMillis, "lifeMillis")];
-    const least = life + (own >= this.#newestBlockTime ? own : this.#newestBlockTime + (own % life));
-    const expiry = (least / MARKS + 1n) * MARKS + (nextMark++ % MARKS);
-    return expiry < LATEST_TIME ? expiry : LATEST_TIME;
+    return this.time.expiryAfter(whole(lifeMillis, "lifeMillis"));
   }
 
   /** Checks a receipt, wherever it came from, and keeps later reads from going behind it. */
   accept(entry: AnyEntry): void {
     this.verifier.checkEntry(entry);
     this.#saw(entry.receipt.block.header);
+  }
+
+  async #lookAtTheTime(turn: number): Promise<void> {
+    const { links, current } = this.nodes;
+    const link = links[(links.indexOf(current) + turn) % links.length] as NodeLink;
+    const header = await link.provedBlock(AbortSignal.timeout(LOOK_MILLIS));
+    if (!this.verifier.isInDoubt(header)) this.#saw(header);
   }
 
   #linkTo(address: string): NodeLink {
@@ -305,6 +318,7 @@ export class Client {
     );
     if (isSpent) return "already-used";
     prove(this.verifier.hasExpired(action, anchor.header), "reply", "the action is said to be closed, but is not");
+    this.time.saw(anchor.header.time);
     return "expired";
   }
 
@@ -315,7 +329,7 @@ export class Client {
       "position",
       "it knows nothing of a rescue that was seen before",
     );
-    if (time > this.#newestBlockTime) this.#newestBlockTime = time;
+    this.time.saw(time);
     const marks = [{ branch: this.verifier.branch, position, time }];
     this.#seen = joined(this.#seen, { promised: 0n, marks }, this.verifier);
   }

@@ -5,7 +5,7 @@ import { SendWindow } from "./send-window.ts";
 import { NoAnswer, SecondBest, Setback } from "./setback.ts";
 import { duration } from "./wire.ts";
 
-const DEFAULT_PATIENCE_MILLIS = 60_000;
+export const DEFAULT_PATIENCE_MILLIS = 60_000;
 /** A try that is overdue stays open, but not for ever. A node answers an action within 30 s, if only to say nothing. */
 const SILENT_TRY_MILLIS = 5_000;
 const LONGEST_TRY_MILLIS = 40_000;

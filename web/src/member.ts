@@ -3,6 +3,7 @@ import { type Action, type Operation, signAction } from "./actions.ts";
 import { inVersion3 } from "./book.ts";
 import type { Client } from "./client.ts";
 import type { Signer } from "./crypto.ts";
+import { Deadline, type Ending, settle, TooLate } from "./deadline.ts";
 import type { Trying } from "./failover.ts";
 import { queries, type Reading } from "./queries.ts";
 import type { Entry } from "./receipts.ts";
@@ -24,6 +25,8 @@ export interface Signing extends Trying {
 /** An account and its key. It numbers its actions, so keep one for each account. */
 export class Member {
   #nextNumber = 0n;
+  /** Of numbers, before the next one. Undefined until there has been a deadline. */
+  #gap: bigint | undefined;
   #sharedRead: Promise<Account> | undefined;
 
   constructor(
@@ -41,13 +44,18 @@ export class Member {
   }
 
   /** Signs without sending. Store the action first, and a crash cannot make you pay twice. */
-  async sign(operation: Operation, { lastLook, ...trying }: Signing = {}): Promise<Action> {
+  async sign(operation: Operation, signing: Signing = {}): Promise<Action> {
+    return this.signAs(...(await this.draft(operation, signing)));
+  }
+
+  /** All that `signAs` needs. */
+  async draft(operation: Operation, { lastLook, ...trying }: Signing = {}): Promise<[bigint, Operation]> {
     // A thief who holds another of the account's keys could keep taking its next number first.
     const isObjection =
       operation.kind === "vote" && operation.motion.kind === "halt" && operation.account === this.account;
-    const gap = isObjection ? Number(crypto.getRandomValues(new Uint32Array(1))[0]) >>> 12 : 0;
+    const gap = isObjection ? randomGap() : 0;
     const number = (await this.takeNumbers(gap + 1, { ...trying, lastLook })) + BigInt(gap);
-    return this.signAs(number, await this.asUnderstood(operation, trying));
+    return [number, await this.asUnderstood(operation, trying)];
   }
 
   /** The same operation, unless it pays a debt and the network has yet to vote for version 4. */
@@ -63,9 +71,15 @@ export class Member {
     const isPlain = !lastLook && Object.keys(trying).length === 0;
     const account = await (isPlain ? this.#readShared() : this.#read(trying));
     await lastLook?.(account);
-    const first = max(this.#nextNumber, nextFreeNumber(account.used));
+    const first = max(this.#nextNumber, nextFreeNumber(account.used)) + (this.#gap ?? 0n);
+    this.#gap &&= 0n;
     this.#nextNumber = first + BigInt(count);
     return first;
+  }
+
+  /** Once, for a deadline. A node that showed an old state could otherwise have an old action signed again to the byte, and pass off its receipt. */
+  skipSomeNumbers(): void {
+    this.#gap ??= BigInt(randomGap());
   }
 
   /** Calls that overlap race any other device already, so one read serves them all. */
@@ -93,8 +107,7 @@ export class Member {
     return reading.value;
   }
 
-  signAs(number: bigint, operation: Operation): Promise<Action> {
-    const expiry = this.client.expiryAfter(ACTION_LIFE_MILLIS);
+  signAs(number: bigint, operation: Operation, expiry = this.client.expiryAfter(ACTION_LIFE_MILLIS)): Promise<Action> {
     const { network, history } = this.client.verifier;
     return signAction(network, this.key, { history, signer: this.account, number, expiry, operation });
   }
@@ -107,6 +120,27 @@ export class Member {
     const action = await this.sign(operation, trying);
     return { action, receipt: await this.client.submit(action, { patienceMillis: 2 * ACTION_LIFE_MILLIS, ...trying }) };
   }
+
+  /**
+   * Signs, submits, and says for certain by about the deadline whether the action was applied. If the network stands still or cannot be
+   * reached once the action is sent, nobody can know: it then waits for `patienceMillis` more, and throws `OutcomeUnknown`.
+   */
+  async actWithin(operation: Operation, deadlineMillis: number, trying: Trying = {}): Promise<Ending> {
+    const { client } = this;
+    const deadline = new Deadline(deadlineMillis);
+    this.skipSomeNumbers();
+    const drafting = (signal: AbortSignal) => this.draft(operation, { ...trying, patienceMillis: Infinity, signal });
+    for (let soFar: Ending = { kind: "unsent" }; ; ) {
+      const draft = await deadline.prepare(client, drafting, trying.signal).catch((error) => {
+        if (!(error instanceof TooLate)) throw error;
+      });
+      if (!draft) return soFar;
+      const action = await this.signAs(...draft, client.time.expiryWithin(deadline.lifeMillis));
+      soFar = await settle(client, action, trying);
+      if (soFar.kind !== "expired" || !deadline.leavesTimeAfter(action, client)) return soFar;
+    }
+  }
 }
 
+const randomGap = () => Number(crypto.getRandomValues(new Uint32Array(1))[0]) >>> 12;
 const max = (left: bigint, right: bigint) => (left > right ? left : right);

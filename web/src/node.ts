@@ -71,6 +71,10 @@ export class NodeLink {
   }
 
   async #provedTime(signal: AbortSignal): Promise<bigint> {
+    return (await this.provedBlock(signal)).time;
+  }
+
+  async provedBlock(signal: AbortSignal): Promise<Header> {
     // Any node proves to anybody that there is no such account.
     const query = queries.card(1n << 40n);
     const [claim] = await this.#exchange([{ kind: "read", question: query.question, minPosition: 0n }], {
@@ -78,7 +82,8 @@ export class NodeLink {
       onTaken() {},
     });
     prove(claim?.anchor && claim.reply.kind === "value", "reply", "the reply does not answer the question");
-    return this.verifier.checkAnswer(query, claim.reply.proof, claim.anchor, 0n).time;
+    this.verifier.checkAnswer(query, claim.reply.proof, claim.anchor, 0n);
+    return claim.anchor.header;
   }
 
   /** Only what is sure to have a short answer shares an exchange. */

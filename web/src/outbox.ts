@@ -4,6 +4,7 @@ import { Action, actionId, Operation } from "./actions.ts";
 import { inVersion3 } from "./book.ts";
 import { startOfMonth } from "./calendar.ts";
 import { claimCodeIn } from "./claims.ts";
+import { Deadline, stoppable, submitUntilClosed, TooLate } from "./deadline.ts";
 import { isSameDebt } from "./debt.ts";
 import { type Due, duesAt, paymentOfDue } from "./dues.ts";
 
@@ -85,7 +86,11 @@ export interface Sending {
   readonly besideRent?: boolean;
   /** Leaves a transfer's reference unsealed. Operators can then read it for ever, and so can a payee's program that has no key. */
   readonly isPublic?: boolean;
+  /** By about then the action has a receipt, or is proved `expired` or `displaced`, or is `NotSent`. See `Member.actWithin`. */
+  readonly deadlineMillis?: number;
 }
+
+type Looking = Sending & Pick<Signing, "lastLook">;
 
 export interface Collected<T = Collection> {
   readonly rent: T;
@@ -177,11 +182,49 @@ export class Outbox {
    * sealed, unless it `hasPublicName`.
    * @param after the equal payment that the member has been shown, and after which they mean another
    */
-  async send(
-    asked: Operation,
-    after?: Paid,
-    { besideRent, isPublic, lastLook }: Sending & Pick<Signing, "lastLook"> = {},
-  ): Promise<{ readonly settled: Promise<Errand> }> {
+  async send(asked: Operation, after?: Paid, sending: Looking = {}): Promise<{ readonly settled: Promise<Errand> }> {
+    const deadline = sending.deadlineMillis === undefined ? undefined : new Deadline(sending.deadlineMillis);
+    const { settled } = await this.#send(asked, after, sending, deadline);
+    if (!deadline) return { settled };
+    const inTime = async (errand: Errand): Promise<Errand> => {
+      if (errand.fate.kind !== "expired" || !deadline.leavesTimeAfter(errand.action, this.member.client)) return errand;
+      const again = await this.#send(asked, after, sending, deadline).catch((error) => {
+        if (!(error instanceof NotSent)) throw error;
+      });
+      if (!again) return errand;
+      await this.dismiss(errand);
+      return inTime(await again.settled);
+    };
+    const ended = settled.then(inTime);
+    ended.catch(() => {});
+    return { settled: ended };
+  }
+
+  async #send(asked: Operation, after: Paid | undefined, sending: Looking, deadline: Deadline | undefined) {
+    const { operation, due, draft } = await this.#prepareInTime(asked, after, sending, deadline);
+    const expiry = deadline && this.member.client.time.expiryWithin(deadline.lifeMillis);
+    const action = await this.member.signAs(...draft, expiry).catch(notSent);
+    // Signing waits for a node, and meanwhile another tab or process may have done the same.
+    await this.store.add(idOf(action), toHex(Action.encode(action)), () => this.#requireNew(operation, after, due));
+    // A refusal stays until it is dismissed. It may have come only now.
+    for (const { id } of this.errands.filter(isDone)) this.#forget(id);
+    return { settled: this.#deliver(action) };
+  }
+
+  async #prepareInTime(asked: Operation, after: Paid | undefined, sending: Looking, deadline: Deadline | undefined) {
+    if (!deadline) return this.#prepare(asked, after, sending);
+    // A last look counts on another device taking the very same number.
+    if (!sending.lastLook) this.member.skipSomeNumbers();
+    const preparing = () => this.#prepare(asked, after, sending);
+    return deadline.prepare(this.member.client, preparing, this.options.signal).catch(async (error) => {
+      if (!(error instanceof TooLate)) throw error;
+      // "Nothing was sent" must not hide an equal payment that is done, or may yet be.
+      await this.#requireNew(asked, after);
+      throw new NotSent(error);
+    });
+  }
+
+  async #prepare(asked: Operation, after: Paid | undefined, { besideRent, isPublic, lastLook }: Looking) {
     const operation =
       asked.kind === "payDebt" ? await this.member.asUnderstood(asked, this.options).catch(notSent) : asked;
     await this.#requireNotWaiting(operation);
@@ -196,12 +239,7 @@ export class Outbox {
         : await this.#searched(operation, after);
     for (const action of this.stored()) this.member.reserve(action);
     const signed = isPublic ? plain : await this.#sealedUnlessAName(plain).catch(notSent);
-    const action = await this.member.sign(signed, { ...this.options, lastLook }).catch(notSent);
-    // Signing waits for a node, and meanwhile another tab or process may have done the same.
-    await this.store.add(idOf(action), toHex(Action.encode(action)), () => this.#requireNew(operation, after, due));
-    // A refusal stays until it is dismissed. It may have come only now.
-    for (const { id } of this.errands.filter(isDone)) this.#forget(id);
-    return { settled: this.#deliver(action) };
+    return { operation, due, draft: await this.member.draft(signed, { ...this.options, lastLook }).catch(notSent) };
   }
 
   /**
@@ -361,20 +399,18 @@ export class Outbox {
   /** An action that was stored long ago may have been applied, though no node has its receipt at hand any more. */
   async #finalFate(action: Action, onSetback: (setback: Setback) => void): Promise<Delivery> {
     const { client } = this.member;
-    const [stop, { signal: outer }] = [new AbortController(), this.options];
-    const passOn = () => stop.abort(outer?.reason);
-    outer?.throwIfAborted();
-    outer?.addEventListener("abort", passOn);
-    const note = (setback: Setback) => {
-      onSetback(setback);
-      if (setback.reason === "wrong-key")
-        this.#isShutOut(action).then(
-          (is) => is && stop.abort(SHUT_OUT),
-          () => {},
-        );
-    };
     try {
-      const receipt = await client.submit(action, { patienceMillis: Infinity, signal: stop.signal, onSetback: note });
+      const receipt = await stoppable(this.options.signal, (stop) => {
+        const note = (setback: Setback) => {
+          onSetback(setback);
+          if (setback.reason === "wrong-key")
+            this.#isShutOut(action).then(
+              (is) => is && stop.abort(SHUT_OUT),
+              () => {},
+            );
+        };
+        return submitUntilClosed(client, action, { signal: stop.signal, onSetback: note });
+      });
       return { kind: "receipted", entry: { action, receipt } };
     } catch (error) {
       if (error === SHUT_OUT) return SHUT_OUT;
@@ -384,8 +420,6 @@ export class Outbox {
       if (fate?.kind === "applied") return { kind: "receipted", entry: fate.entry };
       if (fate?.kind === "displaced") return { kind: "displaced" };
       return { kind: fate?.kind === "lapsed" ? "expired" : "already-used" };
-    } finally {
-      outer?.removeEventListener("abort", passOn);
     }
   }
 

@@ -9,12 +9,14 @@ test("a transfer whose note a full disk refused is not paid again", async () => 
   let [isFull, signings] = [true, 0];
   const member = {
     reserve: () => {},
-    sign: (operation: Operation) => {
+    draft: async (operation: Operation) => [0n, operation],
+    signAs: (_: bigint, operation: Operation) => {
       signings++;
       return coops.sign(operation);
     },
     client: {
       submit: async (action: Action) => coops.receipt(action, { verdict: "done", created: undefined }),
+      time: { millisUntil: () => Infinity },
       isGivenUp: () => false,
       verifier: { branch: { hash: coops.network } },
     },

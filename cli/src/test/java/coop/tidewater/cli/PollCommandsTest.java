@@ -2,7 +2,7 @@ package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coop.tidewater.cli.member.Deadline;
+import coop.tidewater.cli.member.TypedTime;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -30,7 +30,7 @@ class PollCommandsTest {
             network.succeeds("poll roll 1 --as alice");
             Wallet wallet = network.wallet();
             var opening = new Operation.OpenPoll(
-                    1, 0, new Question("Roof?", List.of("Yes", "No"), 1), 1, new Deadline().convert(until));
+                    1, 0, new Question("Roof?", List.of("Yes", "No"), 1), 1, new TypedTime().convert(until));
             Action left = Action.sign(
                     wallet.network().id(),
                     0,

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
-import coop.tidewater.cli.member.Deadline;
+import coop.tidewater.cli.member.TypedTime;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.Transport;
@@ -214,7 +214,7 @@ class SlipsTest {
 
     @Test
     void aTimeMayFollowItsDayAfterASpace() {
-        assertThat(new Deadline().convert("2027-03-01 18:00")).isEqualTo(new Deadline().convert("2027-03-01T18:00"));
+        assertThat(new TypedTime().convert("2027-03-01 18:00")).isEqualTo(new TypedTime().convert("2027-03-01T18:00"));
     }
 
     private static void aReadThatCannotBeEncodedFailsAlone(SmallNetwork network) throws IOException {

@@ -3,6 +3,7 @@ package coop.tidewater.client;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.block.BlockHeader;
 
 /**
  * It is proved that the action can take no position from now on. If it has {@linkplain Standing#EXPIRED expired}, it
@@ -13,12 +14,12 @@ public final class ActionClosedException extends LedgerException {
     private static final long serialVersionUID = 1;
 
     private final Standing standing;
-    private final long position;
+    private final transient BlockHeader block;
 
-    public ActionClosedException(Action action, Standing standing, long position) {
+    public ActionClosedException(Action action, Standing standing, BlockHeader block) {
         super(Problem.of(standing, action));
         this.standing = standing;
-        this.position = position;
+        this.block = block;
     }
 
     public Standing standing() {
@@ -27,6 +28,10 @@ public final class ActionClosedException extends LedgerException {
 
     /** The position that the proof reflects. */
     public long position() {
-        return position;
+        return block.position();
+    }
+
+    BlockHeader block() {
+        return block;
     }
 }

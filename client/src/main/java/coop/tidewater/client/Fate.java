@@ -27,8 +27,15 @@ public sealed interface Fate {
 
     /** Finds out without sending the action. It blocks, and fails as the client's futures do. */
     static Fate of(LedgerClient client, Action action) {
-        Reading<NumberedAccount> now = client.readNewest(new Query.OfNumber(action.signer(), action.number()))
-                .join();
+        return of(
+                client,
+                action,
+                client.readNewest(new Query.OfNumber(action.signer(), action.number()))
+                        .join());
+    }
+
+    /** The same, from a read of its number. */
+    static Fate of(LedgerClient client, Action action, Reading<NumberedAccount> now) {
         if (now.value().filter(signer -> signer.use() != UsedNumbers.Use.FREE).isEmpty()) {
             return client.hasExpired(action, now.block()) ? new Lapsed() : new Open(now.block());
         }

@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.transport.Attempts;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.HistoryId;
@@ -21,7 +22,16 @@ public final class LedgerClock {
     /** One for the whole program. Another begins elsewhere. */
     private static final AtomicLong NEXT_MARK = new AtomicLong(new SecureRandom().nextInt(MARKS));
 
-    private final AtomicLong newestBlockMillis = new AtomicLong();
+    /** A deadline has room for only so many. */
+    private static final int SHORT_MARKS = 1 << 9;
+
+    /** An idle network makes a block about once a second. */
+    private static final long FRESH_MILLIS = 2_000;
+
+    /** The newest block's time, and the elapsed time at which it was first seen. */
+    private record Sighting(long blockMillis, long seenMillis) {}
+
+    private volatile Sighting newest = new Sighting(0, Attempts.nowMillis() - FRESH_MILLIS);
 
     private final Supplier<HistoryId> history;
 
@@ -39,8 +49,34 @@ public final class LedgerClock {
         return new LedgerClock(() -> HistoryId.after(restart));
     }
 
-    void saw(BlockHeader block) {
-        newestBlockMillis.accumulateAndGet(block.timeMillis(), Math::max);
+    synchronized void saw(BlockHeader block) {
+        if (block.timeMillis() > newest.blockMillis) {
+            newest = new Sighting(block.timeMillis(), Attempts.nowMillis());
+        }
+    }
+
+    /** Whether a new block has been seen just now. */
+    boolean isFresh() {
+        return Attempts.nowMillis() - newest.seenMillis < FRESH_MILLIS;
+    }
+
+    /** Block time by now, if it has run on. A node can make this too early, by showing an old block, but never too late. */
+    private long estimateMillis() {
+        Sighting last = newest;
+        return last.blockMillis + Attempts.nowMillis() - last.seenMillis;
+    }
+
+    long millisUntil(long blockMillis) {
+        return blockMillis - (newestBlockMillis() == 0 ? System.currentTimeMillis() : estimateMillis());
+    }
+
+    /**
+     * It goes by the newest block, so call {@link LedgerClient#awaitNewBlock} first. The device's clock has no part in it, so it does not
+     * make an action's bytes new: its number must, by coming from an outbox or from {@link LedgerClient#act}.
+     */
+    public long expiryFor(Deadline deadline) {
+        long latest = estimateMillis() + deadline.life().toMillis();
+        return Math.max(1, latest - Math.floorMod(latest - NEXT_MARK.getAndIncrement(), SHORT_MARKS));
     }
 
     /** The one that new actions and links name. */
@@ -50,7 +86,7 @@ public final class LedgerClock {
 
     /** 0 until a block has been verified. */
     public long newestBlockMillis() {
-        return newestBlockMillis.get();
+        return newest.blockMillis;
     }
 
     Duration ageOf(BlockHeader block) {

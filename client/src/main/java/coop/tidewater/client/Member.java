@@ -26,6 +26,7 @@ public final class Member {
     private final SigningKey key;
     private final AtomicLong nextNumber;
     private final LedgerClock clock;
+    private boolean hasSkipped;
 
     /** For signing with no node at hand, by the device's clock alone. Otherwise use {@link LedgerClient#member}, or after a rescue {@link LedgerClock#after}. */
     public Member(Hash network, long account, SigningKey key, long nextNumber) {
@@ -48,8 +49,20 @@ public final class Member {
         return nextNumber.get();
     }
 
+    /** Once. A node that showed an old state could otherwise have an old action signed again to the byte, and pass off its receipt. */
+    synchronized void skipSomeNumbers() {
+        if (!hasSkipped) {
+            hasSkipped = true;
+            nextNumber.addAndGet(DICE.nextInt(MAX_GAP));
+        }
+    }
+
     public Action sign(Operation operation) {
-        long expiryMillis = clock.expiryAfter(LIFETIME);
+        return sign(operation, clock.expiryAfter(LIFETIME));
+    }
+
+    /** @param expiryMillis from a {@link LedgerClock} */
+    public Action sign(Operation operation, long expiryMillis) {
         // A thief who holds another of the account's keys could keep taking its next number first.
         int gap = operation instanceof Operation.Vote(long ward, Motion.Halt _) && ward == account
                 ? DICE.nextInt(MAX_GAP)

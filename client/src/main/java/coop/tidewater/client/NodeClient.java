@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeClient implements AutoCloseable {
     /** Any node of any version proves to anybody that there is no such account. */
-    private static final long NOBODY = 1L << 40;
+    static final long NOBODY = 1L << 40;
 
     private final Endpoint endpoint;
     private final Verifier verifier;

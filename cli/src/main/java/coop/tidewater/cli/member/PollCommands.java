@@ -69,8 +69,8 @@ public final class PollCommands {
                             names = "--until",
                             required = true,
                             paramLabel = "TIME",
-                            converter = Deadline.class,
-                            description = "When it closes: " + Deadline.HELP + ".")
+                            converter = TypedTime.class,
+                            description = "When it closes: " + TypedTime.HELP + ".")
                     long closesMillis,
             @Option(
                             names = "--quorum",

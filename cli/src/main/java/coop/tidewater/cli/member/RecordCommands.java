@@ -53,8 +53,8 @@ public final class RecordCommands {
             @Option(
                             names = "--until",
                             paramLabel = "TIME",
-                            converter = Deadline.class,
-                            description = "When they expire: " + Deadline.HELP + ".")
+                            converter = TypedTime.class,
+                            description = "When they expire: " + TypedTime.HELP + ".")
                     @Nullable
                     Long expiresMillis,
             @Option(names = "--shared", description = "Let anybody in the space replace or delete them.")

@@ -10,11 +10,13 @@ import coop.tidewater.cli.user.RentWords;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Deadline;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.RefusedException;
 import coop.tidewater.client.closed.ClosedSpace;
 import coop.tidewater.client.outbox.Intention;
 import coop.tidewater.client.outbox.Outbox;
+import coop.tidewater.client.outbox.OutboxException;
 import coop.tidewater.client.outbox.Sent;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.Action;
@@ -28,15 +30,19 @@ import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.proof.Receipt;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options and the steps of every command that signs an action. */
 public final class Acting {
+    private static final int NEVER_DONE = 3;
+
     @Mixin
     private Sending sending;
 
@@ -63,10 +69,29 @@ public final class Acting {
             description = "Where the ledger cannot tell, your word that the statement shows no such payment or refund.")
     private boolean searched;
 
+    @Option(
+            names = "--deadline",
+            converter = InSeconds.class,
+            paramLabel = "SECONDS",
+            description =
+                    "Know for certain by then, from 2 to 300. It exits with 3 if it was not done and never will be.")
+    private @Nullable Deadline deadline;
+
     private Optional<String> whyNotToSign = Optional.empty();
     private int resealings;
     private boolean sealsReference;
     private boolean isPartSeen;
+
+    static final class InSeconds implements CommandLine.ITypeConverter<Deadline> {
+        @Override
+        public Deadline convert(String typed) {
+            try {
+                return Deadline.in(Duration.ofSeconds(typed.matches("[0-9]{1,9}") ? Long.parseLong(typed) : 0));
+            } catch (IllegalArgumentException e) {
+                throw new CommandLine.TypeConversionException(e.getMessage());
+            }
+        }
+    }
 
     public void sealReference() {
         sealsReference = true;
@@ -103,10 +128,18 @@ public final class Acting {
         if (signOnly) {
             throw new CommandException("--sign-only is for a command that sends a single action");
         }
+        requireNoDeadline();
         return sending.online().openToSign(Patience.STANDARD);
     }
 
+    private void requireNoDeadline() {
+        if (deadline != null) {
+            throw new CommandException("--deadline is for a command that sends a single action");
+        }
+    }
+
     public Session openForMany() throws IOException {
+        requireNoDeadline();
         return sending.online().openToSign(Patience.BULK);
     }
 
@@ -130,6 +163,19 @@ public final class Acting {
 
     /** @param finish is part of the command, so it comes before the action is closed */
     public Optional<Outcome> perform(Function<Session, Operation> operation, Finish finish) throws IOException {
+        if (signOnly) {
+            requireNoDeadline();
+        }
+        try {
+            return performOnce(operation, finish);
+        } catch (CommandException failure) {
+            boolean isDefinite = failure.getCause() instanceof RefusedException
+                    || (failure.getCause() instanceof OutboxException cause && cause.isDefinite());
+            throw deadline != null && isDefinite ? failure.exitingWith(NEVER_DONE) : failure;
+        }
+    }
+
+    private Optional<Outcome> performOnce(Function<Session, Operation> operation, Finish finish) throws IOException {
         Wallet.Key key = wallet().key(signer);
         Sent done;
         Outbox outbox;
@@ -149,7 +195,7 @@ public final class Acting {
             }
             done = session.explaining(() -> whyNotToSign.isPresent()
                     ? outbox.takeUp(intent).orElseThrow(() -> new CommandException(whyNotToSign.get()))
-                    : outbox.perform(intent));
+                    : deadline == null ? outbox.perform(intent) : outbox.perform(intent, deadline));
             if (done.isEarlier()) {
                 home().warn("An earlier command signed the same. This one takes that action up.");
             } else {

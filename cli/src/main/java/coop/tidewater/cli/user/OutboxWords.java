@@ -73,6 +73,7 @@ public record OutboxWords(OutboxFolder folder, Supplier<Unit> unit) {
             case OutboxException.NumberUsed(Action action) ->
                 refused.getMessage() + ": " + cause + "\nDo not sign it anew. Ask again with:\n  commons outcome "
                         + folder.fileOf(action);
+            case OutboxException.TooLate _ -> refused.getMessage() + ". It is safe to repeat the command.";
             case OutboxException.NeverApplied(Action _, Fate fate) ->
                 refused.getMessage() + ". " + Words.of(fate, unit.get())
                         + "\nThat is proved, so it is safe to repeat the command.";

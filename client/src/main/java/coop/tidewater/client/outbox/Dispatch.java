@@ -4,14 +4,11 @@ import coop.tidewater.client.ActionClosedException;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
-import coop.tidewater.client.Reading;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
-import coop.tidewater.protocol.state.NumberedAccount;
-import coop.tidewater.protocol.state.UsedNumbers;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -20,6 +17,15 @@ record Dispatch(LedgerClient client, Action action) {
     /** A refusal proves nothing: the node may have passed the action on all the same. */
     Fate send() {
         return await(client.submit(action));
+    }
+
+    /** For one with a deadline: whatever the nodes say, it waits for a receipt or for the proof that there will be none. */
+    Fate settle() {
+        try {
+            return client.settle(action).join();
+        } catch (CompletionException e) {
+            throw new OutboxException(new OutboxException.Unanswered(action), e);
+        }
     }
 
     Fate await(CompletableFuture<Receipt> submitted) {
@@ -41,12 +47,10 @@ record Dispatch(LedgerClient client, Action action) {
 
     /** One read shows this, however old the action is. */
     boolean isClosed() {
-        Reading<NumberedAccount> now = client.readNewest(new Query.OfNumber(action.signer(), action.number()))
-                .join();
-        return client.hasExpired(action, now.block())
-                || now.value()
-                        .filter(signer -> signer.use() != UsedNumbers.Use.FREE)
-                        .isPresent();
+        return client.isClosed(
+                action,
+                client.readNewest(new Query.OfNumber(action.signer(), action.number()))
+                        .join());
     }
 
     /** Its number is used, and no node has its receipt at hand. */

@@ -1,5 +1,6 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.client.Deadline;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
@@ -113,6 +114,27 @@ public final class Outbox {
      * @throws OutboxException if there is none
      */
     public Sent perform(Intention intent) throws IOException {
+        return perform(intent, Optional.empty());
+    }
+
+    /**
+     * The same, and by about the deadline it gives the action, or throws with a reason that {@linkplain OutboxException#isDefinite is
+     * definite}. In a stall that begins once the action is sent, or while an earlier, equal one is open, it takes longer.
+     */
+    public Sent perform(Intention intent, Deadline deadline) throws IOException {
+        while (true) {
+            try {
+                return perform(intent, Optional.of(deadline));
+            } catch (OutboxException e) {
+                if (!(e.reason() instanceof OutboxException.NeverApplied(Action action, Fate fate)
+                        && client.hasLapsedEarly(action, fate, deadline))) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private Sent perform(Intention intent, Optional<Deadline> wanted) throws IOException {
         while (true) {
             List<Action> equal = pendingFor(intent);
             var spent = new ArrayList<Action>();
@@ -131,17 +153,24 @@ public final class Outbox {
                 // A receipt is saved with the rosters of its time, which come with a node's answer.
                 return settle(last.get().action(), intent).orElseThrow();
             }
-            Repeats.Decision decision = newAfter(last, intent);
+            // An earlier one that is spent may have done what is asked, so nothing could be said for certain.
+            Optional<Deadline> deadline = wanted.filter(_ -> spent.isEmpty());
+            if (deadline.isPresent() && last.isPresent() && !intent.knowsOf(last.get())) {
+                // Or "too late" could be said of a payment that is done.
+                newAfter(last, intent);
+            }
             Action action;
             try {
-                action = sign(intent, decision);
+                action = UnsignedAction.signInTime(client, deadline, () -> draft(intent, newAfter(last, intent)));
             } catch (CompletionException e) {
                 boolean isKeyGone =
                         e.getCause() instanceof LedgerException cause && cause.code() == Problem.Code.WRONG_KEY;
                 return doneAlready(isKeyGone ? spent : List.of(), intent).orElseThrow(() -> e);
             }
             if (folder.keepAfter(equal, last, action, earlier -> intent.isMetBy(earlier, folder))) {
-                return sendInPlaceOf(spent, action, intent);
+                var dispatch = new Dispatch(client, action);
+                Fate fate = deadline.isPresent() ? dispatch.settle() : dispatch.send();
+                return inPlaceOf(spent, new Sent(action, receiptIn(fate, action), false), intent);
             }
         }
     }
@@ -199,9 +228,10 @@ public final class Outbox {
                 }
                 folder.close(earlier, Sent.successOf(earlier, fate));
             }
-            return sign(intent, newAfter(folder.lastDone(intent.account(), intent.operation()), intent));
+            return draft(intent, newAfter(folder.lastDone(intent.account(), intent.operation()), intent))
+                    .sign();
         }
-        return sign(intent, newAfter(Optional.empty(), intent));
+        return draft(intent, newAfter(Optional.empty(), intent)).sign();
     }
 
     /** Sends this very action, for the first time or again. It stays pending until {@link #close}. */
@@ -269,7 +299,7 @@ public final class Outbox {
         }
     }
 
-    private Action sign(Intention intent, Repeats.Decision decision) throws IOException {
+    private UnsignedAction draft(Intention intent, Repeats.Decision decision) throws IOException {
         Operation operation = decision.operation();
         long number = decision.freeNumber().isPresent()
                 ? reserveFrom(intent.account(), decision.freeNumber().getAsLong(), 1)
@@ -280,8 +310,9 @@ public final class Outbox {
                         && !intent.isPublic()
                 ? sealedUnlessAName(intent.account(), transfer)
                 : operation;
-        return new Member(folder.network(), intent.account(), intent.key(), number, client.clock())
-                .sign(Version1Forms.ifNeeded(signed, client.verifier()));
+        return new UnsignedAction(
+                new Member(folder.network(), intent.account(), intent.key(), number, client.clock()),
+                Version1Forms.ifNeeded(signed, client.verifier()));
     }
 
     private Operation sealedUnlessAName(long payer, Operation.Transfer transfer) throws IOException {
@@ -307,10 +338,10 @@ public final class Outbox {
         return decision;
     }
 
-    private Sent sendInPlaceOf(List<Action> spent, Action own, Intention intent) throws IOException {
-        var sent = new Sent(own, receiptIn(new Dispatch(client, own).send(), own), false);
+    private Sent inPlaceOf(List<Action> spent, Sent sent, Intention intent) throws IOException {
         Sent answer = sent.succeeded() ? sent : doneAlready(spent, intent).orElse(sent);
-        for (Action action : Stream.concat(Stream.of(own), spent.stream()).toList()) {
+        for (Action action :
+                Stream.concat(Stream.of(sent.action()), spent.stream()).toList()) {
             if (!action.id().equals(answer.action().id())) {
                 folder.remove(action);
             }

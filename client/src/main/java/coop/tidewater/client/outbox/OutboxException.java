@@ -43,6 +43,9 @@ public final class OutboxException extends RuntimeException {
     /** It is proved that the action never took a position, and never will. */
     public record NeverApplied(Action action, Fate fate) implements Reason {}
 
+    /** The deadline has come, and nothing that was signed for it has taken a position or ever will. */
+    public record TooLate() implements Reason {}
+
     private final transient Reason reason;
 
     OutboxException(Reason reason) {
@@ -58,6 +61,11 @@ public final class OutboxException extends RuntimeException {
         return reason;
     }
 
+    /** Whether it is certain that this call has done nothing and never will, and that the folder has no equal action that is open or stands in its way. */
+    public boolean isDefinite() {
+        return reason instanceof TooLate || reason instanceof NeverApplied;
+    }
+
     private static String describe(Reason reason) {
         return switch (reason) {
             case DoneBefore(Sent earlier) ->
@@ -70,6 +78,7 @@ public final class OutboxException extends RuntimeException {
                 "it may be for a debt to that payee: pay that by name, or say that this is beside it";
             case Unanswered _ -> "no node gave a receipt, and the action may still be done";
             case NumberUsed _ -> "its number is already used, and nothing shows whether by this action";
+            case TooLate _ -> "nothing was sent, since no node showed a new block before the deadline";
             case NeverApplied _ -> "it can no longer take a position";
         };
     }

@@ -30,7 +30,7 @@ public final class Checks {
             Standing standing = closed.standingOf(action, lineage.get());
             throw switch (standing) {
                 case NUMBER_USED, NUMBER_RETIRED, EXPIRED ->
-                    new ActionClosedException(action, standing, closed.signer().position());
+                    new ActionClosedException(action, standing, closed.anchor().header());
                 case OPEN, NUMBER_TOO_HIGH, UNKNOWN_SIGNER, WRONG_KEY, FROZEN, OTHER_HISTORY ->
                     LedgerException.forged("the action may still be applied");
             };

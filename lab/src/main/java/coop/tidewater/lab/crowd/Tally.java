@@ -90,6 +90,13 @@ public record Tally(
         return byCoop.stream().mapToDouble(coop -> coop.millisAt(99)).max().orElse(0);
     }
 
+    public double worstCoopP999Millis() {
+        return byCoop.stream()
+                .mapToDouble(coop -> coop.millisAtPerMille(999))
+                .max()
+                .orElse(0);
+    }
+
     /** Of the mix's actions so far. */
     public long receipts() {
         return byPhase.stream().mapToLong(Waits::receipted).sum();

@@ -33,6 +33,7 @@ record RunReport(World world, RunRecorder recorder, Tally tally) {
                     .set("read_ms", SimJson.of(tally.readsByPhase().get(phase)));
         }
         json.put("worst_coop_p99_ms", tally.worstCoopP99Millis());
+        json.put("worst_coop_p999_ms", tally.worstCoopP999Millis());
         json.set("read_ms", SimJson.of(Waits.sum(tally.readsByPhase())));
         json.put(
                 "connections_opened",

@@ -7,7 +7,7 @@ import java.time.ZoneId;
 import picocli.CommandLine;
 
 /** Reads a time that is typed, as milliseconds since 1970. */
-public final class Deadline implements CommandLine.ITypeConverter<Long> {
+public final class TypedTime implements CommandLine.ITypeConverter<Long> {
     static final String HELP = "like 2027-03-01T18:00 in this machine's time zone, or a day, to its end";
 
     @Override

@@ -1,0 +1,53 @@
+package coop.tidewater.client.outbox;
+
+import coop.tidewater.client.Deadline;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Member;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** An action that lacks only its expiry and its signature. To make one takes reads, but sends nothing, so that can be given up. */
+record UnsignedAction(Member member, Operation operation) {
+    Action sign() {
+        return member.sign(operation);
+    }
+
+    /** @throws OutboxException if the deadline leaves no time */
+    static Action signInTime(LedgerClient client, Optional<Deadline> deadline, OutboxFolder.Step<UnsignedAction> drafting)
+            throws IOException {
+        if (deadline.isEmpty()) {
+            return drafting.take().sign();
+        }
+        UnsignedAction draft = within(deadline.get().millisToSign(), drafting);
+        if (!client.awaitNewBlock(deadline.get()).join()) {
+            throw new OutboxException(new OutboxException.TooLate());
+        }
+        return draft.member.sign(draft.operation, client.clock().expiryFor(deadline.get()));
+    }
+
+    private static UnsignedAction within(long millis, OutboxFolder.Step<UnsignedAction> drafting) throws IOException {
+        var task = new FutureTask<>(drafting::take);
+        Thread.startVirtualThread(task);
+        try {
+            return task.get(millis, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+            throw new OutboxException(new OutboxException.TooLate(), e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("nothing was signed");
+        } catch (ExecutionException e) {
+            switch (e.getCause()) {
+                case IOException failure -> throw failure;
+                case RuntimeException failure -> throw failure;
+                case null, default -> throw new IllegalStateException(e);
+            }
+        }
+    }
+}
