@@ -9,12 +9,22 @@ public final class VectorModule {
 
     private static final String NAME = "jdk.incubator.vector";
 
+    private static volatile boolean isForgone;
+
     private VectorModule() {}
+
+    /** For a run that an ahead-of-time cache is made from. The JVM cannot make one after a module was loaded late. */
+    public static void forgo() {
+        isForgone = true;
+    }
 
     /** To be called before any class that uses the module is loaded. False if it is not to be had. */
     public static boolean load() {
         if (ModuleLayer.boot().findModule(NAME).isPresent()) {
             return true;
+        }
+        if (isForgone) {
+            return false;
         }
         try {
             Class.forName("jdk.internal.module.Modules")

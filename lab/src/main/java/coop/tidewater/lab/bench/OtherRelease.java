@@ -4,6 +4,7 @@ import coop.tidewater.lab.workload.WorkloadException;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.LoopbackPorts;
 import coop.tidewater.node.config.NetworkFolder;
+import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.Genesis;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,6 +78,9 @@ record OtherRelease(Path folder, Path workload) {
             Path platform = Path.of(word.substring(LIBRARY_PATH.length())).getFileName();
             Path own = folder.resolve("dist/native").resolve(platform);
             return Files.isDirectory(own) ? LIBRARY_PATH + own : word;
+        }
+        if (word.startsWith(NodeFolder.CACHE_OPTION)) {
+            return "-XX:AOTMode=auto"; // A cache that does not suit would also switch off the JDK's own archive.
         }
         return word.equals(System.getProperty("java.class.path")) ? folder.resolve("dist") + "/*" : word;
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The usual home of one node: its configuration, its keys and its data, side by side. */
@@ -39,6 +40,15 @@ public record NodeFolder(Path path) {
             "java.library.path",
             "supranational.blst.jniResource",
             "com.amazon.corretto.crypto.provider.useExternalLib");
+
+    /** By this the launcher names the ahead-of-time cache, if there is one for these jars. */
+    private static final String CACHE_PROPERTY = "commons.cache";
+
+    public static final String CACHE_OPTION = "-XX:AOTCache=";
+
+    /** The JVM passes over a cache that is damaged or does not suit it, and need not say so. */
+    private static final List<String> CACHE_IF_SOUND =
+            List.of("-XX:+VerifySharedSpaces", "-Xlog:aot=off", "-Xlog:cds=off");
 
     public NodeFolder {
         path = path.toAbsolutePath().normalize();
@@ -126,6 +136,10 @@ public record NodeFolder(Path path) {
         NATIVE_LIBRARY_PROPERTIES.stream()
                 .filter(name -> System.getProperty(name) != null)
                 .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
+        Optional.ofNullable(System.getProperty(CACHE_PROPERTY)).ifPresent(cache -> {
+            command.add(CACHE_OPTION + cache);
+            command.addAll(CACHE_IF_SOUND);
+        });
         command.addAll(List.of(
                 "-XX:ActiveProcessorCount=" + cores,
                 "-XX:+UseCompactObjectHeaders",
