@@ -21,11 +21,15 @@ public record Workload(
         double coopSkew,
         int spaces,
         double stateGigabytes,
+        Households households,
         Traffic traffic,
         List<Phase> phases,
         List<Batch> batches,
         List<Fault> faults,
         List<Abuser> abusers) {
+
+    /** The shares of the members who are founded with two guardians, and with a monthly rent. Both make an account's record longer. */
+    public record Households(double guardians, double rents) {}
 
     /** A stretch of Poisson arrivals, at {@code rate} actions a second over the whole network. */
     public record Phase(double seconds, double rate, Traffic traffic) {}
@@ -65,6 +69,7 @@ public record Workload(
                 coopSkew,
                 spaces,
                 stateGigabytes,
+                households,
                 traffic,
                 List.copyOf(others),
                 batches,

@@ -55,6 +55,7 @@ final class WorkloadReader {
                 top.atLeastZero("coop_skew"),
                 top.count("spaces"),
                 top.atLeastZero("state_gb"),
+                new Workload.Households(top.probabilityOrZero("guardians"), top.probabilityOrZero("rents")),
                 traffic,
                 phases,
                 top.list("batches", batch -> batch(batch, coops)),
