@@ -297,7 +297,7 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
     public byte[] leanBody(byte[] body, long heldHeight) {
         try {
             State state = books().state();
-            return LeanBody.of(body, (signer, key) -> state.hasHadKeySince(heldHeight, signer, key));
+            return LeanBody.of(body, (signer, key) -> state.accountRecords().hasHadKeySince(heldHeight, signer, key));
         } catch (NotHeldException | MalformedException e) {
             return body; // If it is damaged, the peer will see that.
         }
@@ -308,7 +308,7 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
         try {
             return Optional.of(books().state())
                     .filter(state -> state.anchor().header().height() >= heldHeight)
-                    .map(state -> LeanBody.fill(lean, state::certifiedKey));
+                    .map(state -> LeanBody.fill(lean, state.accountRecords()::certifiedKey));
         } catch (NotHeldException beingRestored) {
             return Optional.empty();
         }

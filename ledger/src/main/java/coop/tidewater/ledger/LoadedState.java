@@ -23,8 +23,10 @@ public record LoadedState(
     /** At the checkpoint. Empty if the store's state is not the one that its checkpoint names. */
     static Optional<LoadedState> open(
             Genesis genesis, Storage vault, Checkpoint checkpoint, Cadence cadence, Lineage lineage) {
-        OffHeap memory =
-                vault.store().scratchFolder().map(OffHeap::spillingInto).orElseGet(OffHeap::new);
+        OffHeap memory = vault.store()
+                .scratchFolder()
+                .map(folder -> OffHeap.spillingInto(folder, vault.store().endOf(Table.ACCOUNTS)))
+                .orElseGet(OffHeap::new);
         return open(
                 genesis,
                 vault,

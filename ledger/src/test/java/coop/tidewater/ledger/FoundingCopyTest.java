@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.ledger.genesis.Founding;
+import coop.tidewater.ledger.genesis.FoundingCheck;
+import coop.tidewater.ledger.genesis.OldPostsCheck;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.FoundingFiles;
+import coop.tidewater.ledger.store.FoundingMarks;
 import coop.tidewater.ledger.store.FoundingTexts;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.Run;
@@ -22,6 +25,7 @@ import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Erasures;
+import coop.tidewater.protocol.state.Post;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,6 +102,41 @@ class FoundingCopyTest {
             assertThat(newcomers.take(page, donor.piece(page).orElseThrow())).isEqualTo(Delivery.KEPT);
             assertThat(newcomers.takeShortfall().piecesLeft()).isZero();
         }
+    }
+
+    /** Page 0 has a text that was left out, and page 1 the records of page 2. Only the last two pages are checked at once. */
+    @Test
+    void olderPostsAreCheckedLaterAndWhatIsWrongComesFromAPeer() throws IOException {
+        var marks = new FoundingMarks(data);
+        try (RocksStore store = RocksStore.open(data)) {
+            store.foundFrom(new FoundingFiles(founded));
+            store.write(List.of(
+                    Run.deleting(Table.POST_BODIES, new long[] {7}),
+                    Run.of(Table.POST_PAGES, 1, store.get(Table.POST_PAGES, 2).orElseThrow())));
+            FoundingCheck.runIfDue(town.genesis, store, marks, 2);
+        }
+        Ledger donor = town.open();
+        for (int wrongPages : new int[] {2, 0}) {
+            try (Ledger newcomers = Ledger.open(town.genesis, founded, data)) {
+                var check = new OldPostsCheck(newcomers);
+                assertThat(check.isDone()).isFalse();
+                check.step();
+                assertThat(check.isDone()).isTrue();
+                assertThat(check.wrongPages()).isEqualTo(wrongPages);
+
+                List<PieceId> asked = newcomers.takeShortfall().pieces();
+                assertThat(asked).hasSize(wrongPages);
+                asked.forEach(page -> newcomers.take(page, donor.piece(page).orElseThrow()));
+                for (long post : new long[] {7, Post.PER_PAGE}) {
+                    assertThat(Town.read(newcomers, new Query.OfPost(post))
+                                    .orElseThrow()
+                                    .text())
+                            .isEqualTo(Town.oldBody(post));
+                }
+                newcomers.sync();
+            }
+        }
+        assertThat(marks.uncheckedPages()).isZero();
     }
 
     /** A node then fetches the state from its peers. A folder that is not there at all may only be mistyped. */

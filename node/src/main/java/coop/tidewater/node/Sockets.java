@@ -2,6 +2,7 @@ package coop.tidewater.node;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.genesis.OldPostsCheck;
 import coop.tidewater.node.api.ApiBudget;
 import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
@@ -23,6 +24,7 @@ import coop.tidewater.node.rescue.LockSweeper;
 import coop.tidewater.node.runtime.ReplicaLoop;
 import coop.tidewater.node.runtime.Threads;
 import coop.tidewater.node.runtime.Watchdog;
+import coop.tidewater.node.startup.OldPostsWatch;
 import coop.tidewater.node.startup.Warmup;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.roster.Committee;
@@ -150,6 +152,7 @@ public final class Sockets implements Connections {
                 .forEach(sweeper::also);
         sweeper.also(new KeySweeper(new RetiredKeys(config.keyFile()), ledger, host::status));
         sweeper.also(new DiskWatch(disks));
+        new OldPostsWatch(new OldPostsCheck(ledger), node.threads()).startIfDue();
         watchThreads();
     }
 

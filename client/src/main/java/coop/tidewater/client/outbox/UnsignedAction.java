@@ -20,7 +20,8 @@ record UnsignedAction(Member member, Operation operation) {
     }
 
     /** @throws OutboxException if the deadline leaves no time */
-    static Action signInTime(LedgerClient client, Optional<Deadline> deadline, OutboxFolder.Step<UnsignedAction> drafting)
+    static Action signInTime(
+            LedgerClient client, Optional<Deadline> deadline, OutboxFolder.Step<UnsignedAction> drafting)
             throws IOException {
         if (deadline.isEmpty()) {
             return drafting.take().sign();

@@ -88,7 +88,7 @@ public final class SkippedLines {
                     .toArray();
             List<LineChain> all = LongStream.of(changed)
                     .parallel()
-                    .mapToObj(state::linesWhileIdle)
+                    .mapToObj(state.accountRecords()::linesWhileIdle)
                     .toList();
             for (int i = 0; i < all.size(); i++) {
                 if (all.get(i).position() > lastCheckpoint.position()) {

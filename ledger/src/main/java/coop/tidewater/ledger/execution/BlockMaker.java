@@ -383,7 +383,7 @@ public final class BlockMaker {
     }
 
     private List<BlockBody.Entry> applyWave(List<Action> wave, int first, BlockRules rules, BitSet placed) {
-        state.beginWave(wave);
+        state.waves().begin(wave);
         var entries = new ArrayList<BlockBody.Entry>(wave.size());
         for (int i = 0; i < wave.size(); i++) {
             Optional<Outcome> outcome = rules.apply(wave.get(i));

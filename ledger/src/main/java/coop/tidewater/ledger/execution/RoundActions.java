@@ -29,7 +29,7 @@ public record RoundActions(List<Action> all, BitSet deferred) {
     static RoundActions of(List<CheckedEvent> events, long judgeMillis, State state, BlockContext block) {
         var actions = new ArrayList<Action>();
         events.forEach(event -> actions.addAll(event.actions()));
-        state.prefetchAccounts(signersInSpaces(actions));
+        state.waves().prefetchAccounts(signersInSpaces(actions));
         RoundTouches rationed = Rulebook.of(block.committee().roster()).ration(events, judgeMillis, state, block);
         List<Touches.Touch> allowed = state.pages().areAllInMemory()
                 ? List.of()

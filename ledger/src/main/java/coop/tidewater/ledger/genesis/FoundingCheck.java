@@ -5,6 +5,7 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.snapshot.SnapshotStore;
 import coop.tidewater.ledger.state.MissingPages;
 import coop.tidewater.ledger.state.State;
+import coop.tidewater.ledger.store.FoundingMarks;
 import coop.tidewater.ledger.store.FoundingTexts;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Store;
@@ -15,36 +16,47 @@ import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * Hashes a founding state that a store has just taken in. Many nodes may have been given the same copy, and would otherwise all find a
- * fault in it at the same moment.
+ * fault in it at the same moment. No block needs old posts, so most of a large state's are left to the {@link OldPostsCheck}.
  */
 public final class FoundingCheck {
+    /** A million posts, which take a few seconds. */
+    public static final int PAGES_AT_ONCE = 4096;
+
     private final Store store;
-    private final SortedMap<Long, byte[]> leftOut = new TreeMap<>();
+    private final SortedMap<Long, byte[]> leftOut = new ConcurrentSkipListMap<>();
 
     private FoundingCheck(Store store) {
         this.store = store;
     }
 
-    public static void run(Genesis genesis, Store store) {
+    /** @param newestPages how many of the pages of posts it checks */
+    public static void runIfDue(Genesis genesis, Store store, FoundingMarks marks, int newestPages) {
+        if (!marks.isUnchecked()) {
+            return;
+        }
         var check = new FoundingCheck(store);
+        long firstPage;
         try {
-            check.requireTrue(genesis);
+            firstPage = check.requireTrue(genesis, newestPages);
         } catch (MalformedException e) {
             throw StoreException.damaged("the founding state is not the one that the genesis names: " + e.getMessage());
         }
         check.leaveToPeers();
+        marks.markChecked(firstPage);
     }
 
-    private void requireTrue(Genesis genesis) {
+    /** Gives the first page that it has checked. */
+    private long requireTrue(Genesis genesis, int newestPages) {
         Checkpoint checkpoint = Checkpoint.read(store, genesis);
         MalformedException.require(
                 checkpoint.equals(Checkpoint.founding(genesis, checkpoint.postCount())), "it is of another block");
+        long pages = Math.ceilDiv(checkpoint.postCount(), Post.PER_PAGE);
+        long firstPage = Math.max(0, pages - newestPages);
         try (Store.View held = store.view()) {
-            long pages = Math.ceilDiv(checkpoint.postCount(), Post.PER_PAGE);
             MalformedException.require(
                     held.range(Table.POST_BODIES, checkpoint.postCount(), Long.MAX_VALUE, 1)
                                             .size()
@@ -61,10 +73,14 @@ public final class FoundingCheck {
         MalformedException.require(founded.hasState(), "it has another root");
         try (SnapshotStore _ = founded.vault().shelf();
                 State state = founded.books().state()) {
-            state.certifiedTrees().forEachTreePage(_ -> {});
+            state.certifiedTrees().requireEveryTreePage();
             MalformedException.require(
-                    state.certifiedPosts().firstWrongPost(this::isLeftOut).isEmpty(), "a post is wrong or missing");
+                    state.certifiedPosts()
+                            .firstWrongPost(firstPage, this::isLeftOut)
+                            .isEmpty(),
+                    "a post is wrong or missing");
         }
+        return firstPage;
     }
 
     /** Whether {@link FoundingTexts} has taken that text out. */

@@ -17,15 +17,16 @@ import java.util.stream.IntStream;
  */
 record HeldAccounts(State state, Run records, List<ChangeStamps.Unchanged> sinceCheckpoint) {
     static HeldAccounts of(PieceId id, Restoration.GoodState good, State state) {
-        Run records = state.accountsWhileIdle(
-                HotTable.firstKeyOf(id.number()) + id.offset(), HotTable.firstKeyOf(id.number() + 1));
-        return new HeldAccounts(state, records, state.unchangedSince(good.height(), records));
+        Run records = state.accountRecords()
+                .accountsWhileIdle(
+                        HotTable.firstKeyOf(id.number()) + id.offset(), HotTable.firstKeyOf(id.number() + 1));
+        return new HeldAccounts(state, records, state.accountRecords().unchangedSince(good.height(), records));
     }
 
     List<Hash> leavesOf(Run chunk) {
         return IntStream.range(0, chunk.size())
                 .mapToObj(i -> has(chunk, i)
-                        ? state.accountLeafWhileIdle(chunk.key(i))
+                        ? state.accountRecords().accountLeafWhileIdle(chunk.key(i))
                         : StateTable.ACCOUNTS.leafHash(chunk.values(), chunk.start(i), chunk.length(i)))
                 .toList();
     }

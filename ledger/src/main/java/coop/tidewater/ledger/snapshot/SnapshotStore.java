@@ -64,8 +64,8 @@ public final class SnapshotStore implements AutoCloseable {
         }
         return piece(id)
                 .map(bytes -> Decoder.whole(bytes, in -> Chunk.decode(id, in)))
-                .flatMap(chunk -> newest.map(
-                        state -> ChunkPatch.of(chunk, state.unchangedSince(id.firstMissed() - 1, chunk.records()))));
+                .flatMap(chunk -> newest.map(state -> ChunkPatch.of(
+                        chunk, state.accountRecords().unchangedSince(id.firstMissed() - 1, chunk.records()))));
     }
 
     private synchronized Optional<byte[]> piece(PieceId id) {

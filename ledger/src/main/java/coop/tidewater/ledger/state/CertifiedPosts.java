@@ -87,26 +87,44 @@ public final class CertifiedPosts {
     }
 
     /**
-     * Hashes every post that is held, and gives the first of a page that is wrong. Only the writer may call it.
+     * Hashes every post that is held from that page on, and gives the first of a page that is wrong. Only the writer may call it.
      *
      * @param erasedLater by blocks after this state. A page that was fetched after those has come without their bodies
      */
-    public OptionalLong firstWrongPost(LongPredicate erasedLater) {
-        return LongStream.range(posts.firstKeptPage(), posts.certifiedTree().size())
-                .mapToObj(this::lookUp)
-                .filter(lookup -> lookup.holding() == PageLookup.Holding.ALL)
-                .filter(lookup -> postReader
-                        .beginning(
-                                lookup,
-                                (int) Math.min(Post.PER_PAGE, state.certifiedPostCount() - lookup.firstPost()),
-                                lookup.root())
-                        .filter(page -> page.posts().stream()
-                                .allMatch(whole -> !whole.isErased()
-                                        || lookup.erasures().has(whole.number())
-                                        || erasedLater.test(whole.number())))
-                        .isEmpty())
-                .mapToLong(PageLookup::firstPost)
+    public OptionalLong firstWrongPost(long firstPage, LongPredicate erasedLater) {
+        return LongStream.range(
+                        Math.max(firstPage, posts.firstKeptPage()),
+                        posts.certifiedTree().size())
+                .filter(page -> lackOf(page, erasedLater).isPresent())
+                .map(page -> page * Post.PER_PAGE)
                 .findFirst();
+    }
+
+    /** Hashes a full page. If it is not as certified it counts as missing from then on, and the answer is false. Any thread may call it. */
+    public boolean checkOrLeaveToPeers(long page) {
+        // Twice, since a block may erase a text or drop the page between the look-up and the read.
+        Optional<MissingPages.Lack> lack = lackOf(page, _ -> false).flatMap(_ -> lackOf(page, _ -> false));
+        lack.ifPresent(found -> posts.missing().lacks(page, found));
+        return lack.isEmpty();
+    }
+
+    /** Of a page that counts as held. */
+    private Optional<MissingPages.Lack> lackOf(long page, LongPredicate erasedLater) {
+        PageLookup lookup = lookUp(page);
+        if (lookup.holding() != PageLookup.Holding.ALL) {
+            return Optional.empty();
+        }
+        int count = (int) Math.min(Post.PER_PAGE, state.certifiedPostCount() - lookup.firstPost());
+        Optional<WholePage> held = postReader.beginning(lookup, count, lookup.root());
+        if (held.isEmpty()) {
+            return Optional.of(MissingPages.Lack.RECORDS);
+        }
+        return held.get().posts().stream()
+                        .allMatch(whole -> !whole.isErased()
+                                || lookup.erasures().has(whole.number())
+                                || erasedLater.test(whole.number()))
+                ? Optional.empty()
+                : Optional.of(MissingPages.Lack.BODIES);
     }
 
     PageLookup lookUp(long page) {

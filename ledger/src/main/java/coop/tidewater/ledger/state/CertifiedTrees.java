@@ -11,11 +11,14 @@ import coop.tidewater.protocol.tree.OwnerTree;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The owners' trees, as of a state's newest certified block. */
 public final class CertifiedTrees {
@@ -63,6 +66,15 @@ public final class CertifiedTrees {
 
     /** Reads every page of every tree, and throws at one that is not as certified. Only the writer may call it. */
     public void forEachTreePage(Consumer<byte[]> visitor) {
+        walkAll(LongStream::sequential, visitor);
+    }
+
+    /** The same, only to check them, and on all cores. */
+    public void requireEveryTreePage() {
+        walkAll(LongStream::parallel, _ -> {});
+    }
+
+    private void walkAll(UnaryOperator<LongStream> manner, Consumer<byte[]> visitor) {
         for (Owner.Kind kind : Owner.Kind.values()) {
             HotArray<?> owners = state.arrayOf(kind.table());
             LongFunction<Optional<PageRef>> rootOf = number -> Decoder.whole(
@@ -73,9 +85,23 @@ public final class CertifiedTrees {
                     .parallel()
                     .filter(number -> rootOf.apply(number).isPresent())
                     .toArray();
-            for (long number : withTrees) {
-                pages.walk(new Owner(kind, number), rootOf.apply(number).orElseThrow(), visitor);
-            }
+            // A failure is thrown only once every thread has ended, since the caller then frees the state.
+            var failure = new AtomicReference<@Nullable RuntimeException>();
+            manner.apply(LongStream.of(withTrees))
+                    .filter(_ -> failure.get() == null)
+                    .forEach(number -> {
+                        try {
+                            pages.walk(
+                                    new Owner(kind, number),
+                                    rootOf.apply(number).orElseThrow(),
+                                    visitor);
+                        } catch (RuntimeException e) {
+                            failure.compareAndSet(null, e);
+                        }
+                    });
+            Optional.ofNullable(failure.get()).ifPresent(e -> {
+                throw e;
+            });
         }
     }
 }

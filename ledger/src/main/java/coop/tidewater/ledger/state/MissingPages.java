@@ -76,7 +76,10 @@ public final class MissingPages {
         return bit < 0 ? -1 : firstPage + bit;
     }
 
-    synchronized void lacksBodiesOf(long page) {
+    synchronized void lacks(long page, Lack lack) {
+        if (lack == Lack.RECORDS) {
+            lackingRecords.set(bitOf(page));
+        }
         missing.set(bitOf(page));
         unsaved.add(page);
     }
@@ -94,7 +97,7 @@ public final class MissingPages {
 
     synchronized Run takeUnsaved() {
         var marks = new Run.Builder(Table.MISSING_PAGES);
-        unsaved.forEach(page -> marks.add(page, Lack.BODIES::encode));
+        unsaved.forEach(page -> marks.add(page, (lacksRecords(page) ? Lack.RECORDS : Lack.BODIES)::encode));
         unsaved.clear();
         return marks.build();
     }

@@ -232,7 +232,7 @@ public final class PostArray implements Records.Posts {
             // A block that is replayed from this node's own disk has its bodies there.
             long page = PostPage.numberOf(post);
             if (missing.contains(page) || disk.get(Table.POST_BODIES, post).isEmpty()) {
-                missing.lacksBodiesOf(page);
+                missing.lacks(page, MissingPages.Lack.BODIES);
             }
         }
         withBlock.add(changes.bodies);

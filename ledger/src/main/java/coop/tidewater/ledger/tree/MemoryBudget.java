@@ -26,6 +26,9 @@ public record MemoryBudget(long limitBytes, long heapBytes) {
     /** One is left to the system and its cache of files. */
     private static final int PARTS = 8;
 
+    /** Its cell, its hashes and its stamps. */
+    private static final int ACCOUNT_BYTES = 272;
+
     private static final long SMALL_HEAP_BYTES = 512 << 20;
 
     /** A node that shares its machine without a control group can be given less, by -XX:MaxRAM. The JVM sizes its heap by that too. */
@@ -46,6 +49,14 @@ public record MemoryBudget(long limitBytes, long heapBytes) {
     /** For the accounts' cells and hashes. What does not fit is mapped from files. */
     public long primaryBytes() {
         return Math.max(0, limitBytes / PARTS * (PARTS - 1) - fixedBytes());
+    }
+
+    /**
+     * How much of that may hold the long records' tails, such as guardians and rents, while so many accounts have room to grow by an
+     * eighth. It is bounded by the accounts, so that a small state's tails cannot take what its growth will need.
+     */
+    public long spareBytes(long accounts) {
+        return Math.clamp(primaryBytes() - accounts * ACCOUNT_BYTES / PARTS * (PARTS + 1), 0, accounts * ACCOUNT_BYTES);
     }
 
     /** The most that the sockets' buffers may take in a flood. Beyond it a connection fails, and not the node. */

@@ -21,6 +21,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,9 +58,35 @@ public final class OffHeap implements AutoCloseable {
         }
     }
 
+    /** What may yet become resident. The secondary memory and its lender take from it under different locks. */
+    private static final class Room {
+        private final AtomicLong leftBytes;
+        private final Optional<Room> lender;
+        private long creditBytes;
+
+        Room(long bytes) {
+            this(bytes, Optional.empty(), 0);
+        }
+
+        Room(long bytes, Optional<Room> lender, long creditBytes) {
+            this.leftBytes = new AtomicLong(bytes);
+            this.lender = lender;
+            this.creditBytes = creditBytes;
+        }
+
+        boolean takes(long bytes) {
+            if (leftBytes.getAndUpdate(left -> left >= bytes ? left - bytes : left) >= bytes) {
+                return true;
+            }
+            boolean isLent = creditBytes >= bytes && lender.orElseThrow().takes(bytes);
+            creditBytes -= isLent ? bytes : 0;
+            return isLent;
+        }
+    }
+
     private final Optional<Path> spillFolder;
     private final @Nullable OffHeap secondary;
-    private final long maxResidentBytes;
+    private final Room room;
     private long residentBytes;
 
     /** What is left of the last huge page. */
@@ -71,22 +98,26 @@ public final class OffHeap implements AutoCloseable {
 
     /** Without a limit. */
     public OffHeap() {
-        this(Optional.empty(), Long.MAX_VALUE, null);
+        this(Optional.empty(), new Room(Long.MAX_VALUE), null);
     }
 
-    private OffHeap(Optional<Path> spillFolder, long maxResidentBytes, @Nullable OffHeap secondary) {
+    private OffHeap(Optional<Path> spillFolder, Room room, @Nullable OffHeap secondary) {
         this.spillFolder = spillFolder;
-        this.maxResidentBytes = maxResidentBytes;
+        this.room = room;
         this.secondary = secondary;
     }
 
-    /** With this process's {@link MemoryBudget}. */
-    public static OffHeap spillingInto(Path folder) {
-        return spillingInto(folder, MemoryBudget.OF_THIS_PROCESS.primaryBytes(), MemoryBudget.SECONDARY_BYTES);
+    /** With this process's {@link MemoryBudget}, for a state with so many accounts. */
+    public static OffHeap spillingInto(Path folder, long accounts) {
+        MemoryBudget budget = MemoryBudget.OF_THIS_PROCESS;
+        return spillingInto(folder, budget.primaryBytes(), MemoryBudget.SECONDARY_BYTES, budget.spareBytes(accounts));
     }
 
-    public static OffHeap spillingInto(Path folder, long primaryBytes, long secondaryBytes) {
-        return new OffHeap(Optional.of(folder), primaryBytes, new OffHeap(Optional.of(folder), secondaryBytes, null));
+    /** @param spareBytes how much of the primary memory the secondary may take, once its own is full */
+    public static OffHeap spillingInto(Path folder, long primaryBytes, long secondaryBytes, long spareBytes) {
+        var primary = new Room(primaryBytes);
+        var secondary = new Room(secondaryBytes, Optional.of(primary), spareBytes);
+        return new OffHeap(Optional.of(folder), primary, new OffHeap(Optional.of(folder), secondary, null));
     }
 
     /** Memory with a limit of its own, so that nothing else can crowd out the accounts. It is freed with this. */
@@ -119,7 +150,7 @@ public final class OffHeap implements AutoCloseable {
 
     /** An arena's own allocation would zero them, and so fix them in small pages. The C library's would keep what is freed. */
     private MemorySegment hugePages(long bytes, Arena owner) {
-        if (bytes > maxResidentBytes - residentBytes) {
+        if (!room.takes(bytes)) {
             return advised(mapped(spillFolder.orElseThrow(), bytes, owner), MADV_RANDOM);
         }
         long roomyBytes = bytes + HUGE_PAGE_BYTES;

@@ -8,6 +8,7 @@ import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.tree.DenseTree;
 import coop.tidewater.ledger.tree.Leaves;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.ledger.tree.OffHeap;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.wire.Encoder;
@@ -27,7 +28,7 @@ class MemoryLimitTest {
 
     @Test
     void recordsOfAnyLengthTakeNoMoreMemoryThanTheLimits() {
-        try (OffHeap memory = OffHeap.spillingInto(folder, 6 << 20, 4 << 20)) {
+        try (OffHeap memory = OffHeap.spillingInto(folder, 6 << 20, 4 << 20, 0)) {
             var cells = new RecordCells(Table.ACCOUNTS, memory);
             var model = new byte[3 * CHUNK_RECORDS][];
             for (int step = 0; step < 5 * model.length; step++) {
@@ -41,6 +42,21 @@ class MemoryLimitTest {
             assertThat(memory.residentBytes()).isEqualTo(10 << 20);
             assertThat(folder).isEmptyDirectory();
         }
+    }
+
+    @Test
+    void tailsTakeTheRoomThatTheAccountsCanSpareAndNoMore() {
+        try (OffHeap memory = OffHeap.spillingInto(folder, 64 << 20, 4 << 20, 4 << 20)) {
+            var cells = new RecordCells(Table.SPACES, memory);
+            while (cells.size() < 2 * CHUNK_RECORDS) {
+                cells.set(cells.size(), new byte[300]);
+            }
+            assertThat(memory.secondary().residentBytes()).isEqualTo(8 << 20);
+        }
+        var eightGibibytes = new MemoryBudget(8L << 30, 3L << 30);
+        assertThat(eightGibibytes.spareBytes(1_000)).isEqualTo(272_000);
+        assertThat(eightGibibytes.spareBytes(10_000_000)).isBetween(200_000_000L, 300_000_000L);
+        assertThat(eightGibibytes.spareBytes(20_000_000)).isZero();
     }
 
     @Test
@@ -60,7 +76,7 @@ class MemoryLimitTest {
 
     @Test
     void aDiskThatRefusesIsAFailureOfTheStore() {
-        try (OffHeap memory = OffHeap.spillingInto(folder.resolve("gone"), 0, 0)) {
+        try (OffHeap memory = OffHeap.spillingInto(folder.resolve("gone"), 0, 0, 0)) {
             assertThatThrownBy(() -> new ChangeStamps(memory).grow(CHUNK_RECORDS))
                     .isInstanceOf(StoreException.class);
         }
