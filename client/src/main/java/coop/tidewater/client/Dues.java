@@ -93,6 +93,10 @@ public final class Dues {
         return new Dues(lists.with(other));
     }
 
+    public Schedules schedules() {
+        return new Schedules(lists);
+    }
+
     public Rents rents() {
         return rents;
     }

@@ -39,7 +39,10 @@ record PartyLists(Dues.Reader reader, Verifier verifier, long account, OptionalL
     }
 
     <K, V> void forEach(Sort<K, V> sort, K first, Predicate<K> isWanted, BiConsumer<K, V> visitor) {
-        int limit = party.isPresent() ? FEW_ENTRIES : Query.OfEntries.MAX_LIMIT;
+        forEach(sort, first, isWanted, party.isPresent() ? FEW_ENTRIES : Query.OfEntries.MAX_LIMIT, visitor);
+    }
+
+    <K, V> void forEach(Sort<K, V> sort, K first, Predicate<K> isWanted, int limit, BiConsumer<K, V> visitor) {
         for (Optional<K> next = Optional.of(first); next.isPresent(); ) {
             Optional<Entries.Range<K, V>> part = reader.read(new Query.OfEntries<>(sort, account, next.get(), limit))
                     .value();

@@ -179,7 +179,7 @@ final class AccountRows {
     private void noteChange(Action action, long at) {
         switch (action.operation()) {
             case Operation.SeatBoard elected -> ask(elected.slate().treasury());
-            case Operation.PayBatch _,
+            case Operation.WithRows _,
                     Operation.ChangeClaim _,
                     ChangeRent _,
                     Operation.Publish _,
@@ -252,6 +252,7 @@ final class AccountRows {
                             "claims where creditor",
                             "debts where debtor",
                             "rents where recipient",
+"schedules where account", "escrows where account",
                             "subscriptions where account")
                     .forEach(rows -> database.run("delete from " + rows + " = ?", account));
         }
@@ -413,6 +414,7 @@ final class AccountRows {
         if (now.claimsMark != before.claimsMark) {
             refreshes.ask(new Refresh(Refresh.Of.CLAIMS, account));
             refreshes.ask(new Refresh(Refresh.Of.DEBTS, account));
+            refreshes.ask(new Refresh(Refresh.Of.SCHEDULES, account));
         }
         if (before.accessMark == 0 ? access.isLocked() : now.accessMark != before.accessMark) {
             notices.ofAccess(account, access, Math.min(position, block.position()));

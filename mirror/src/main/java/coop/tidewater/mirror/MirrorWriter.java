@@ -27,6 +27,7 @@ final class MirrorWriter implements AutoCloseable {
     private final SpaceRows spaces;
     private final AccountRows accounts;
     private final ClaimRows claims;
+    private final ScheduleRows schedules;
     private final FeedAhead feed;
     /** A new mirror takes no entry until it knows whose it follows. Their payments would come by their statements, and get no notice. */
     private boolean awaitsFirstRoll;
@@ -46,6 +47,7 @@ final class MirrorWriter implements AutoCloseable {
         this.spaces = new SpaceRows(client, database, refreshes, setup.keepsTexts());
         this.accounts = new AccountRows(client, setup.scope(), database, refreshes, notices, spaces);
         this.claims = new ClaimRows(client, database, refreshes, accounts);
+        this.schedules = new ScheduleRows(client, database, refreshes, accounts);
         this.awaitsFirstRoll = cursor.isNew();
         this.nextToSweep = accounts.sweepFrom(0, SWEPT_ACCOUNTS);
         this.feed = new FeedAhead(setup.scope().feed(client, cursor.feedCursor(), setup.onTrouble()::accept));
@@ -113,6 +115,7 @@ final class MirrorWriter implements AutoCloseable {
         for (LedgerFeed.Entry entry : part.entries()) {
             accounts.take(entry);
             claims.take(entry);
+            schedules.take(entry);
             spaces.take(entry);
             notices.ofVotes(entry);
         }
@@ -132,7 +135,7 @@ final class MirrorWriter implements AutoCloseable {
     private void rewind() {
         accounts.writeBalances(cursor.position());
         AccountRows.rewind(database, cursor.position());
-        Stream.of("roles", "claims", "debts", "rents", "rent_offers", "spaces", "posts", "erasures")
+        Stream.of("roles", "claims", "debts", "rents", "rent_offers", "schedules", "escrows", "spaces", "posts", "erasures")
                 .forEach(table -> database.run("delete from " + table));
         database.noteErasure();
         notices.ofRescue(cursor.position());
@@ -155,6 +158,7 @@ final class MirrorWriter implements AutoCloseable {
             case LINES -> accounts.readLines(subject, refresh.detail());
             case CLAIMS -> claims.readClaims(subject, refresh.detail());
             case DEBTS -> claims.readDebts(subject);
+            case SCHEDULES -> schedules.read(subject);
             case SPACE -> spaces.readSpace(subject);
             case POSTS -> spaces.readPosts(subject, Long.parseLong(refresh.detail()));
         };

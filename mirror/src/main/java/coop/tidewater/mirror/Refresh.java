@@ -13,6 +13,8 @@ record Refresh(Refresh.Of kind, long subject, String detail) {
         /** The detail is the debtor, or empty for all. */
         CLAIMS,
         DEBTS,
+        /** With the held credits. */
+        SCHEDULES,
         SPACE,
         /** From the subject back to the post in the detail, which is known. */
         POSTS,

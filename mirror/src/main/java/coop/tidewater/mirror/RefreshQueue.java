@@ -50,7 +50,7 @@ final class RefreshQueue implements AutoCloseable {
             this.reading = new Semaphore(
                     switch (kind) {
                         case ACCOUNT, SPACE, POSTS -> MAX_READING;
-                        case ROLL, SEARCH, CLAIMS, DEBTS, LINES -> MAX_DOWNLOADING;
+                        case ROLL, SEARCH, CLAIMS, DEBTS, SCHEDULES, LINES -> MAX_DOWNLOADING;
                     });
         }
     }

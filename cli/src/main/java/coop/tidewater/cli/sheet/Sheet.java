@@ -1,5 +1,7 @@
 package coop.tidewater.cli.sheet;
 
+import java.util.stream.Stream;
+
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.cli.user.CommandException;
@@ -45,16 +47,23 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
     }
 
     public static Sheet ofPayments(Path file, Dialect dialect) throws IOException {
-        return read(
-                file,
-                dialect,
-                SheetKind.of(ACCOUNT, CREDITS.in(dialect.unit()), REFERENCE)
-                        .knownBy(ACCOUNT, SheetRow.ACCOUNT)
-                        .summing(CREDITS),
-                row -> new Operation.Transfer(
-                        row.account(ACCOUNT),
-                        row.amount(CREDITS),
-                        Payment.checkedReference(Normalizer.normalize(row.text(REFERENCE), Normalizer.Form.NFC))));
+        return read(file, dialect, kindOfPayments(dialect, Column.optional(ScheduleSheet.PAID_BY.headings(), List.of())), row -> {
+            require(!SheetRow.ACCOUNT.matcher(row.text(ScheduleSheet.PAID_BY)).matches(), "it names its payer, so it is a schedule's row, and no pay run's");
+            return paymentIn(row);
+        });
+    }
+
+    static SheetKind kindOfPayments(Dialect dialect, Column... more) {
+        return SheetKind.of(Stream.concat(Stream.of(ACCOUNT, CREDITS.in(dialect.unit()), REFERENCE), Stream.of(more)).toArray(Column[]::new))
+                .knownBy(ACCOUNT, SheetRow.ACCOUNT)
+                .summing(CREDITS);
+    }
+
+    static Operation.Transfer paymentIn(SheetRow row) {
+        return new Operation.Transfer(
+                row.account(ACCOUNT),
+                row.amount(CREDITS),
+                Payment.checkedReference(Normalizer.normalize(row.text(REFERENCE), Normalizer.Form.NFC)));
     }
 
     public static Sheet ofEnrolments(Path file) throws IOException {

@@ -102,8 +102,8 @@ public final class Words {
                 "pays " + ClaimWords.termsOf(own.debt(), own.paid(), own.amount(), unit);
             case Action action -> of(action.operation(), unit);
             case Payment payment ->
-                "pays %s to %s%s, as row %d of the run \"%s\""
-                        .formatted(
+                "%s %s to %s%s, as row %d of the run \"%s\""
+                        .formatted(payment.isHeld() ? "holds in escrow" : "pays",
                                 unit.format(payment.amount()),
                                 AccountName.of(payment.recipient()),
                                 payment.reference().isEmpty() ? "" : " for \"" + harmless(payment.reference()) + "\"",
@@ -135,6 +135,7 @@ public final class Words {
                 coop.isPresent()
                         ? "admits " + AccountName.of(account) + " to co-op " + coop.getAsInt()
                         : "closes " + AccountName.of(account);
+            case Operation.OfSchedule asked -> ScheduleWords.of(asked, unit);
             case Operation.PayBatch batch ->
                 "pays rows %d to %d of the run \"%s\""
                         .formatted(

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.execution;
 
+import coop.tidewater.protocol.schedule.ScheduledBatch;
+
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.rules.Touches.Touch;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
@@ -29,9 +31,11 @@ public record RoundTouches(List<Claim> claims, BitSet deferred) {
     }
 
     private static List<Touch> leastOfABatch(Action action) {
-        return action.operation() instanceof Operation.PayBatch batch
-                ? Touches.leastOf(action.signer(), batch)
-                : List.of();
+        return switch (action.operation()) {
+            case Operation.PayBatch batch -> Touches.leastOf(action.signer(), batch);
+            case Operation.SendSchedule(ScheduledBatch part) -> Touches.leastOf(part.schedule().owner(), part.batch());
+            default -> List.of();
+        };
     }
 
     private static List<Claim> claimsOf(

@@ -84,9 +84,8 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Operation.PayFrom(long treasury, Operation.PayRequest invoice, long _) ->
                 all(ofPaying(treasury, invoice).stream(), ofChecked(treasury, invoice));
             case Operation.PayBatch batch ->
-                all(
-                        Stream.of(ofRun(signer, batch.run().name())),
-                        Stream.concat(ofRows(signer, batch), ofRents(signer, batch.rows())));
+                ofBatch(signer, batch.run().name(), batch.rows()).toList();
+            case Operation.OfSchedule asked -> new ScheduleTouches(this).of(asked).toList();
             case Operation.Collect rent ->
                 all(
                         ofRents(rent.payer(), List.of(new Operation.Transfer(rent.recipient(), rent.amount()))),
@@ -332,7 +331,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                     Motion.Pay _,
                     Motion.PayDebt _,
                     Motion.OfClaim _,
-                    Motion.OfRent _,
+                    Motion.OfRent _, Motion.OfEscrow _,
                     Motion.OfBylaws _ -> ofPending(ward);
             case Motion.Grant(Mandate.Monthly rent) ->
                 Stream.concat(
@@ -369,7 +368,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
     }
 
     /** Whatever changes an access also writes down a motion whose time has come. */
-    private Stream<Touch> ofPending(long account) {
+    Stream<Touch> ofPending(long account) {
         return accessOf(account)
                         .flatMap(access -> access.pending().stream())
                         .anyMatch(pending -> pending.dueMillis() <= timeMillis)
@@ -399,8 +398,12 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         return from(Sorts.RENT_STOPS, rent.recipient(), () -> ClaimKey.of(payer, rent.name(), 0), 0);
     }
 
-    private Stream<Touch> ofRows(long payer, Operation.PayBatch batch) {
-        return batch.rows().stream().filter(row -> !row.reference().isEmpty()).flatMap(row -> {
+    Stream<Touch> ofBatch(long payer, String run, List<Operation.Transfer> rows) {
+        return Stream.concat(Stream.of(ofRun(payer, run)), Stream.concat(ofRows(payer, rows), ofRents(payer, rows)));
+    }
+
+    private Stream<Touch> ofRows(long payer, List<Operation.Transfer> rows) {
+        return rows.stream().filter(row -> !row.reference().isEmpty()).flatMap(row -> {
             Supplier<Debt.Request> terms =
                     () -> new Debt.Request(row.recipient(), row.reference(), row.amount(), timeMillis / 1000);
             return Stream.concat(Stream.of(ofTerms(payer, terms)), ofAnyClaim(row.recipient(), payer, row.reference()));
@@ -438,7 +441,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         return at(Sorts.MORE_ROLES, account, true);
     }
 
-    private static Touch ofRun(long payer, String name) {
+    static Touch ofRun(long payer, String name) {
         return new Touch(Sorts.RUNS.owner(payer), () -> Sorts.RUNS.keyBytes(RunRecord.Key.of(name)), 1);
     }
 

@@ -103,6 +103,9 @@ public final class Database implements AutoCloseable {
         if (!hasTable("rent_offers")) {
             runScript("version-4.sql");
         }
+        if (!hasTable("escrows")) {
+            runScript("schedules.sql");
+        }
         if (!isSqlite) {
             keepNoSamplesOfTexts();
         }

@@ -111,23 +111,6 @@ select creditor, debtor, kind, name, month, day as due, amount, paid, forgiven, 
 from claims
 where outstanding > 0 and consent = 'accepted' and day < (select today from mirror);
 
--- Each account's balance, against where the money came from. Debits equal credits if every payment within the mirror has both its lines.
-create view trial_balance as
-select account, name,
-  case when balance < 0 then -balance else 0 end as debit,
-  case when balance > 0 then balance else 0 end as credit
-from (
-  select account, name, balance from accounts
-  union all
-  select null, 'opening balances', (select coalesce(sum(change), 0) from lines) - coalesce(sum(balance), 0) from accounts
-  union all
-  select null, 'issued', -coalesce(sum(change), 0) from lines where flow = 'issued'
-  union all
-  select null, 'other accounts', -coalesce(sum(change), 0) from lines
-  where flow <> 'issued' and not exists (
-    select 1 from accounts where account = lines.counterparty and (left_position is null or left_position >= lines.position))
-) as balances;
-
 -- The rest is the mirror's own.
 
 -- What is still to be read from the ledger.

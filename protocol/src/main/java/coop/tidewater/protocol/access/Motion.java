@@ -1,5 +1,7 @@
 package coop.tidewater.protocol.access;
 
+import coop.tidewater.protocol.schedule.Escrow;
+
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.Debt;
@@ -29,6 +31,7 @@ public sealed interface Motion {
                 || motion instanceof PayDebt
                 || motion instanceof OfClaim
                 || motion instanceof OfRent
+|| motion instanceof OfEscrow
                 || motion instanceof OfBylaws;
     }
 
@@ -72,6 +75,7 @@ public sealed interface Motion {
             case 11 -> new Lapse(OptionalLong.of(in.varint()));
             case 12 -> new PayDebt(Debt.decode(in), in.varint(), in.varint());
             case 13 -> new OfRent(RentChange.decode(in));
+case 14 -> new OfEscrow(Escrow.Payout.decode(in));
             case 20 -> new Withdraw(Optional.of(Hash.decode(in)));
             default -> throw new MalformedException("there is no motion of kind " + kind);
         };
@@ -180,6 +184,14 @@ public sealed interface Motion {
         @Override
         public void encode(Encoder out) {
             change.encode(out.octet(13));
+        }
+    }
+
+    /** The same for held credits. */
+    record OfEscrow(Escrow.Payout payout) implements Motion {
+        @Override
+        public void encode(Encoder out) {
+            payout.encode(out.octet(14));
         }
     }
 

@@ -18,7 +18,7 @@ import java.util.Optional;
  * <p>It inherits most records from interfaces, which only give each family a file. So they are written {@code Operation.Join}.
  */
 public sealed interface Operation
-        extends PaymentOperations, AccountOperations, SpaceOperations, PollOperations, FederationOperations
+        extends PaymentOperations, AccountOperations, SpaceOperations, PollOperations, FederationOperations, ScheduleOperations
         permits Operation.Transfer,
                 PaymentOperations.PayDebt,
                 PaymentOperations.PayRequest,
@@ -32,7 +32,8 @@ public sealed interface Operation
                 SpaceOperations.Erase,
                 AccountOperations.DismissSteward,
                 AccountOperations.SetFrozen,
-                PaymentOperations.PayBatch,
+                Operation.WithRows,
+Operation.OfSchedule,
                 PollOperations.AdoptBylaws,
                 Operation.OfAccess,
                 Operation.WithNewKey,
@@ -42,14 +43,40 @@ public sealed interface Operation
                 Operation.InSpace,
                 Operation.OfFederation {
     /** A movement of credits. Statements are made of these, so no rule may change a balance in any other way. */
-    record Credit(long payer, long recipient, long amount, String reference) {
+    record Credit(long payer, long recipient, long amount, String reference, Route route) {
+        /** Held credits are in neither balance, so only one of the two accounts gets a line. */
+        public enum Route {
+            DIRECT,
+            INTO_ESCROW,
+            OUT_OF_ESCROW
+        }
+
         /** The payer of credits that are new. */
         public static final long NOBODY = -1;
+
+        public Credit(long payer, long recipient, long amount, String reference) {
+            this(payer, recipient, amount, reference, Route.DIRECT);
+        }
+
+        public boolean comesFrom(long account) {
+            return account == payer && route != Route.OUT_OF_ESCROW;
+        }
+
+        public boolean goesTo(long account) {
+            return account == recipient && route != Route.INTO_ESCROW;
+        }
 
         public boolean isIssued() {
             return payer == NOBODY;
         }
     }
+
+    /** If it is done, each of its rows takes a position after its own. */
+    sealed interface WithRows extends Operation permits PayBatch, SendSchedule {
+        Payment payment(long signer, int place);
+    }
+
+    sealed interface OfSchedule extends Operation permits ProposeSchedule, ApproveSchedule, CancelSchedule, SendSchedule, SettleEscrow {}
 
     /** A change to who may act for an account, or to what it has agreed to pay. */
     sealed interface OfAccess extends Operation permits BringsKey, Vote {
@@ -182,6 +209,7 @@ public sealed interface Operation
                 PayFrom.KIND,
                 ChangeClaim.KIND,
                 ChangeRent.KIND,
+ProposeSchedule.KIND, ApproveSchedule.KIND, CancelSchedule.KIND, SendSchedule.KIND, SettleEscrow.KIND,
                 Depart.KIND,
                 DrawRoll.KIND,
                 OpenPoll.KIND,

@@ -13,13 +13,19 @@ import java.util.Optional;
  *
  * @param row counted from 0
  * @param reference the row's own. If it is empty, statements show the run's name
+ * @param isHeld it has left its payer, and waits as an {@link coop.tidewater.protocol.schedule.Escrow}
  */
-public record Payment(long payer, String run, int row, long recipient, long amount, String reference)
+public record Payment(long payer, String run, int row, long recipient, long amount, String reference, boolean isHeld)
         implements Transaction {
     /** With the longest numbers, a batch of such rows still fits in an action. */
     public static final int MAX_REFERENCE_BYTES = 44;
 
     static final int KIND = 3;
+    static final int KIND_OF_HELD = 5;
+
+    public Payment(long payer, String run, int row, long recipient, long amount, String reference) {
+        this(payer, run, row, recipient, amount, reference, false);
+    }
 
     public Payment(long payer, String run, int row, Operation.Transfer paid) {
         this(payer, run, row, paid.recipient(), paid.amount(), paid.reference());
@@ -37,8 +43,13 @@ public record Payment(long payer, String run, int row, long recipient, long amou
     }
 
     static Payment decode(Decoder in) {
-        in.skip(1);
-        return new Payment(in.varint(), in.text(RunId.MAX_NAME_BYTES), in.varint(RunId.MAX_ROWS), decodeRow(in));
+        boolean isHeld = in.octet() == KIND_OF_HELD;
+        var plain = new Payment(in.varint(), in.text(RunId.MAX_NAME_BYTES), in.varint(RunId.MAX_ROWS), decodeRow(in));
+        return isHeld ? plain.held() : plain;
+    }
+
+    public Payment held() {
+        return new Payment(payer, run, row, recipient, amount, reference, true);
     }
 
     /** No amount is 0, so a 0 in its place says that the amount and a reference follow. */
@@ -64,13 +75,16 @@ public record Payment(long payer, String run, int row, long recipient, long amou
 
     @Override
     public Optional<Operation.Credit> credit() {
-        return Optional.of(new Operation.Credit(payer, recipient, amount, reference.isEmpty() ? run : reference));
+        String shown = reference.isEmpty() ? run : reference;
+        return Optional.of(isHeld
+                ? new Operation.Credit(payer, recipient, amount, shown + " (held)", Operation.Credit.Route.INTO_ESCROW)
+                : new Operation.Credit(payer, recipient, amount, shown));
     }
 
     @Override
     public byte[] bytes() {
         var out = new Encoder(run.length() + reference.length() + 32)
-                .octet(KIND)
+                .octet(isHeld ? KIND_OF_HELD : KIND)
                 .varint(payer)
                 .text(run)
                 .varint(row);

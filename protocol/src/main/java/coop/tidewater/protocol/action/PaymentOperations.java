@@ -312,7 +312,7 @@ public sealed interface PaymentOperations permits Operation {
      *
      * @param path from this batch to the run's root
      */
-    record PayBatch(RunId run, int index, List<Hash> path, List<Transfer> rows) implements Operation {
+    record PayBatch(RunId run, int index, List<Hash> path, List<Transfer> rows) implements Operation.WithRows {
         static final Kind KIND = new Kind(17, PayBatch::decode, Funding.BUSINESS, Retry.ADDS, Creates.NOTHING);
 
         private static final int MAX_PATH_HASHES = 14;
@@ -350,11 +350,12 @@ public sealed interface PaymentOperations permits Operation {
         }
 
         /** @param place within this batch */
+        @Override
         public Payment payment(long payer, int place) {
             return new Payment(payer, run.name(), index * RunId.BATCH_ROWS + place, rows.get(place));
         }
 
-        private static PayBatch decode(Decoder in) {
+        public static PayBatch decode(Decoder in) {
             return new PayBatch(
                     RunId.decode(in),
                     in.varint(RunId.MAX_ROWS),

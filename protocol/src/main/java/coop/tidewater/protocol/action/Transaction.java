@@ -51,7 +51,7 @@ public sealed interface Transaction permits Action, Payment, Ruling {
     static Transaction of(byte[] bytes) {
         return switch (new Decoder(bytes).octet()) {
             case Ruling.KIND -> Decoder.whole(bytes, Ruling::decode);
-            case Payment.KIND -> Decoder.whole(bytes, Payment::decode);
+            case Payment.KIND, Payment.KIND_OF_HELD -> Decoder.whole(bytes, Payment::decode);
             default -> Action.of(bytes);
         };
     }

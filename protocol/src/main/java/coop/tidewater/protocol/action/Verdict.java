@@ -44,7 +44,7 @@ public enum Verdict {
     ANOTHER_COOP(29, "the account belongs to another co-op"),
     COOP_HAS_LEFT(30, "the steward's co-op has lost its seat"),
     OPERATOR_ACCOUNT(31, "the account of a seated operator cannot be frozen"),
-    RUN_DIFFERS(32, "the signer has a run of that name with other rows"),
+    RUN_DIFFERS(32, "the payer has a run of that name with other rows"),
     ALREADY_PAID(33, "that is paid already"),
     NOT_AN_ARCHIVE(34, "the account is not that of a listed archive"),
     BEYOND_THE_HISTORY(35, "there are not yet so many blocks, or full pages of posts"),
@@ -112,7 +112,13 @@ public enum Verdict {
     /** Since version 4. Its outcome says how much is paid. */
     PAID_MEANWHILE(108, "more or less is paid of that debt than the payment says; look at it again"),
     SHORT_NOTICE(109, "a raise, and a tenant's leaving, need 30 days' notice"),
-    BEYOND_CEILING(110, "the rent would be above its tenant's ceiling");
+    BEYOND_CEILING(110, "the rent would be above its tenant's ceiling"),
+    NO_SUCH_SCHEDULE(111, "there is no such schedule, or it has been cancelled"),
+    TOO_EARLY(112, "the schedule's first day has not begun"),
+    LAPSED(113, "its last day is over"),
+    NOT_APPROVED(114, "not every payer has approved the schedule"),
+    NO_SUCH_ESCROW(115, "that is not held, or a part of it has been paid out meanwhile"),
+ROW_REFUSED(116, "a row names a debt or a request that cannot be paid so, or is paid already, so none of the rows was paid");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

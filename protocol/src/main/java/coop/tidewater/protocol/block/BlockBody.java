@@ -39,14 +39,14 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
         public static Entry of(Action action, Outcome outcome) {
             return new Entry(
                     action,
-                    outcome.succeeded() && action.operation() instanceof Operation.PayBatch
+                    outcome.succeeded() && action.operation() instanceof Operation.WithRows
                             ? outcome.withSaltedRows()
                             : outcome);
         }
 
         /** The rows of a batch that was done. Each takes a position after the action's own, even if it was skipped. */
         public List<Payment> payments() {
-            return outcome.succeeded() && action.operation() instanceof Operation.PayBatch batch
+            return outcome.succeeded() && action.operation() instanceof Operation.WithRows batch
                     ? IntStream.range(0, batch.payments())
                             .mapToObj(place -> batch.payment(action.signer(), place))
                             .toList()
@@ -59,7 +59,7 @@ public record BlockBody(List<Evidence> evidence, List<Entry> entries, Optional<R
 
         public void forEachLeaf(Consumer<Leaf> visitor) {
             visitor.accept(new Leaf(action, outcome));
-            if (action.operation() instanceof Operation.PayBatch) {
+            if (action.operation() instanceof Operation.WithRows) {
                 payments().forEach(payment -> visitor.accept(new Leaf(payment, outcomeOf(payment))));
             }
         }

@@ -53,10 +53,10 @@ public record StatementLine(
         Optional<Operation.Credit> moved = leaf.transaction().credit(leaf.outcome());
         if (moved.isPresent() && leaf.outcome().succeeded()) {
             Operation.Credit credit = moved.get();
-            if (!credit.isIssued() && credit.payer() != signer) {
+            if (!credit.isIssued() && credit.payer() != signer && credit.comesFrom(credit.payer())) {
                 party.accept(credit.payer());
             }
-            if (credit.recipient() != signer && credit.recipient() != credit.payer()) {
+            if (credit.recipient() != signer && credit.recipient() != credit.payer() && credit.goesTo(credit.recipient())) {
                 party.accept(credit.recipient());
             }
         } else if (moved.isPresent() && leaf.outcome().verdict() == Verdict.PAYER_SHORT) {
@@ -70,7 +70,7 @@ public record StatementLine(
         long number = signer == account ? ((Action) leaf.transaction()).number() : NOT_SIGNED;
         Verdict verdict = leaf.outcome().verdict();
         Operation.Credit credit = leaf.transaction().credit(leaf.outcome()).orElse(null);
-        if (credit == null || (account != credit.payer() && account != credit.recipient())) {
+        if (credit == null || !(credit.comesFrom(account) || credit.goesTo(account))) {
             return new StatementLine(position, timeMillis, number, verdict, Flow.NONE, 0, 0, "");
         }
         boolean pays = account == credit.payer();

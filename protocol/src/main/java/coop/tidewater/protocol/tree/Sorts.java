@@ -1,5 +1,10 @@
 package coop.tidewater.protocol.tree;
 
+import coop.tidewater.protocol.schedule.ScheduledBatch;
+
+import coop.tidewater.protocol.schedule.Schedule;
+import coop.tidewater.protocol.schedule.Escrow;
+
 import coop.tidewater.protocol.access.Office;
 import coop.tidewater.protocol.access.RentStop;
 import coop.tidewater.protocol.access.Tenancy;
@@ -127,6 +132,15 @@ public final class Sorts {
     /** By tenant and name, the mandates to it that a pending motion will end or hold. */
     public static final Sort<ClaimKey, RentStop> RENT_STOPS = byClaimKey(50, RentStop::decode, RentStop::encode);
 
+    /** By owner and name, the schedules of which it is a payer. Anybody can propose one. */
+    public static final Sort<ClaimKey, Schedule> SCHEDULES = byClaimKey(100, Schedule::decode, Schedule::encode);
+
+    /** The {@linkplain ScheduledBatch#pieces pieces} of their unpaid batches. */
+    public static final Sort<ClaimKey, ScheduledBatch.Piece> SCHEDULED_ROWS = byClaimKey(101, ScheduledBatch.Piece::decode, ScheduledBatch.Piece::encode);
+
+    /** By payer, name and row, the held credits of which it is the payer, the recipient or the arbiter. */
+    public static final Sort<ClaimKey, Escrow> ESCROWS = byClaimKey(102, Escrow::decode, Escrow::encode);
+
     /** By account. Moderators and admins are among them. */
     public static final Sort<Long, Role> MEMBERS = byNumber(16, Owner.Kind.SPACE, Role::decode, Role::encode);
     /** By account, with the admins. */
@@ -194,6 +208,7 @@ public final class Sorts {
             RENTS_OWED,
             RENT_OFFERS,
             RENTS_OFFERED,
+SCHEDULES, SCHEDULED_ROWS, ESCROWS,
             WARDS,
             RUNS,
             REQUESTS_SUMMARY,

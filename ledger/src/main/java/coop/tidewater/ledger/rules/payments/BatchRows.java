@@ -27,16 +27,16 @@ final class BatchRows {
     private final List<Operation.Transfer> payable = new ArrayList<>();
     private final Map<Integer, Verdict> skipped = new HashMap<>();
 
-    BatchRows(Records records, Settlements settlements, long payer, Operation.PayBatch batch) {
+    BatchRows(Records records, Settlements settlements, long payer, String run, List<Operation.Transfer> rows) {
         this.accounts = records.accounts();
         this.settlements = settlements;
         this.payer = payer;
-        this.run = batch.run().name();
+        this.run = run;
         this.byName = settlements.byName(payer);
         this.isSearched = PaymentName.isChecked(run);
         this.hasCollectedAnUnknownRent = settlements.lost().hasCollectedAnUnknownRent(payer);
-        for (int place = 0; place < batch.payments(); place++) {
-            Operation.Transfer row = batch.rows().get(place);
+        for (int place = 0; place < rows.size(); place++) {
+            Operation.Transfer row = rows.get(place);
             Verdict verdict = judge(row);
             if (verdict == Verdict.DONE) {
                 payable.add(row);

@@ -33,19 +33,11 @@ record ChangePlan(Verdict verdict, Runnable writing, boolean isMade, boolean con
     /** For that account, if the signer speaks for it. Nothing is planned before, so that no stranger learns from a verdict what is owed. */
     static Verdict carryOut(
             DebtBook debts, ActingAccount signer, long own, long party, Motion motion, Supplier<ChangePlan> planning) {
-        Account account = debts.account(own).orElse(null);
-        if (account == null
-                || (party != ClaimKey.ANYBODY && debts.account(party).isEmpty())) {
-            return Verdict.NO_SUCH_ACCOUNT;
+        Verdict standing = party != ClaimKey.ANYBODY && debts.account(party).isEmpty() ? Verdict.NO_SUCH_ACCOUNT : checkSpeaker(debts, signer, own);
+        if (standing != Verdict.DONE) {
+            return standing;
         }
-        Access access = account.accessAt(debts.timeMillis());
-        boolean isTreasury = access.board().areOfficers();
-        if (signer.number() != own && !(isTreasury && access.board().placeOf(signer.number()) >= 0)) {
-            return Verdict.NO_VOTE;
-        }
-        if (account.frozen() || access.isLocked()) {
-            return Verdict.PAYER_LOCKED;
-        }
+        boolean isTreasury = debts.accessOf(own).board().areOfficers();
         ChangePlan plan = planning.get();
         Verdict verdict = plan.verdict;
         if (verdict == Verdict.DONE && isTreasury && plan.concedes) {
@@ -60,5 +52,18 @@ record ChangePlan(Verdict verdict, Runnable writing, boolean isMade, boolean con
             plan.writing.run();
         }
         return verdict;
+    }
+
+    /** Whether the signer is that account or one of its officers, and the account can act. */
+    static Verdict checkSpeaker(DebtBook debts, ActingAccount signer, long own) {
+        Account account = debts.account(own).orElse(null);
+        if (account == null) {
+            return Verdict.NO_SUCH_ACCOUNT;
+        }
+        Access access = account.accessAt(debts.timeMillis());
+        if (signer.number() != own && !(access.board().areOfficers() && access.board().placeOf(signer.number()) >= 0)) {
+            return Verdict.NO_VOTE;
+        }
+        return account.frozen() || access.isLocked() ? Verdict.PAYER_LOCKED : Verdict.DONE;
     }
 }

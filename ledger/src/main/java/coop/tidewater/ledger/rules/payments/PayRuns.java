@@ -1,5 +1,7 @@
 package coop.tidewater.ledger.rules.payments;
 
+import coop.tidewater.protocol.action.RunId;
+
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Trees;
@@ -39,50 +41,65 @@ public final class PayRuns {
     }
 
     boolean exists(long payer, String name) {
-        return !name.isEmpty()
-                && RunRecord.find(trees.of(Sorts.RUNS, payer), name).isPresent();
+return !name.isEmpty() && find(payer, name).isPresent();
     }
 
     /** @param rowsBytes the room that the records of those rows need */
     Verdict pay(ActingAccount payer, Operation.PayBatch batch, List<Operation.Transfer> payable, long rowsBytes) {
         OptionalLong credits = Operation.PayBatch.sumOf(payable);
-        Entries<RunRecord.Key, RunRecord> runs = trees.of(Sorts.RUNS, payer.number());
-        Optional<RunRecord> known = RunRecord.find(runs, batch.run().name());
-        RunRecord run = known.orElseGet(() -> RunRecord.begun(payer.number(), batch.run()));
-        Verdict verdict = check(payer, run, batch, credits);
+        Verdict verdict = checkName(payer.number(), batch.run(), batch.index());
         if (verdict != Verdict.DONE) {
             return verdict;
-        }
-        if (!meter.limitsOf(payer.account()).allow(rowsBytes + (known.isEmpty() ? Prices.of(run) : 0))) {
-            return Verdict.OVER_BUDGET;
-        }
-        RunRecord paid = run.withPaid(batch.index(), payable.size() < batch.payments());
-        runs.put(RunRecord.Key.of(batch.run().name()), paid);
-        meter.hold(payer.number(), Prices.of(paid) - known.map(Prices::of).orElse(0L));
-        credit(payer.number(), -credits.orElseThrow());
-        payable.forEach(row -> credit(row.recipient(), row.amount()));
-        pace.spend(batch.payments(), payer.account().coop());
-        records.setGovernance(records.governance().withPaymentsBusyUntilMicros(pace.busyUntilMicros()));
-        return Verdict.DONE;
-    }
-
-    private Verdict check(ActingAccount payer, RunRecord run, Operation.PayBatch batch, OptionalLong credits) {
-        if (run.id().isSameAs(batch.run()) && !run.unpaid().get(batch.index())) {
-            return Verdict.ALREADY_PAID;
-        }
-        // A row's receipt is found by the run's name, so all rows are paid under one spelling.
-        if (!run.id().equals(batch.run())) {
-            return Verdict.RUN_DIFFERS;
         }
         if (!batch.rows().stream().allMatch(row -> trees.hasAccount(row.recipient()))) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
-        return credits.isPresent() && CreditRules.canPay(payer.account(), credits.getAsLong(), records)
-                ? Verdict.DONE
-                : Verdict.INSUFFICIENT_FUNDS;
+        if (credits.isEmpty() || !CreditRules.canPay(payer.account(), credits.getAsLong(), records)) {
+            return Verdict.INSUFFICIENT_FUNDS;
+        }
+        if (!meter.limitsOf(payer.account()).allow(rowsBytes + bytesToBegin(payer.number(), batch.run()))) {
+            return Verdict.OVER_BUDGET;
+        }
+        notePaid(payer.number(), batch.run(), batch.index(), payable.size() < batch.payments());
+        credit(payer.number(), -credits.getAsLong());
+        payable.forEach(row -> credit(row.recipient(), row.amount()));
+        spend(batch.payments(), payer.account().coop());
+        return Verdict.DONE;
     }
 
-    private void credit(long account, long amount) {
+    /** Whether that batch is still to be paid under the run's name. */
+    Verdict checkName(long payer, RunId id, int batch) {
+        RunRecord run = find(payer, id.name()).orElse(null);
+        if (run != null && run.id().isSameAs(id) && !run.unpaid().get(batch)) {
+            return Verdict.ALREADY_PAID;
+        }
+        // A row's receipt is found by the run's name, so all rows are paid under one spelling.
+        return run == null || run.id().equals(id) ? Verdict.DONE : Verdict.RUN_DIFFERS;
+    }
+
+    Optional<RunRecord> find(long payer, String name) {
+        return RunRecord.find(trees.of(Sorts.RUNS, payer), name);
+    }
+
+    long bytesToBegin(long payer, RunId id) {
+        return find(payer, id.name()).isPresent() ? 0 : Prices.of(RunRecord.begun(payer, id));
+    }
+
+    RunRecord notePaid(long payer, RunId id, int batch, boolean hasSkipped) {
+        Optional<RunRecord> known = find(payer, id.name());
+        RunRecord paid = known.orElseGet(() -> RunRecord.begun(payer, id)).withPaid(batch, hasSkipped);
+        trees.of(Sorts.RUNS, payer).put(RunRecord.Key.of(id.name()), paid);
+        meter.hold(payer, Prices.of(paid) - known.map(Prices::of).orElse(0L));
+        return paid;
+    }
+
+    /** Of the block's room for rows. */
+    void spend(int payments, int coop) {
+        pace.spend(payments, coop);
+        records.setGovernance(records.governance().withPaymentsBusyUntilMicros(pace.busyUntilMicros()));
+    }
+
+    void credit(long account, long amount) {
         accounts.change(account, found -> found.withBalance(Math.addExact(found.balance(), amount)));
     }
 }

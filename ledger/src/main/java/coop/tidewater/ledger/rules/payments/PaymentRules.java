@@ -147,7 +147,7 @@ public final class PaymentRules {
         if (isTreasury && approval.isEmpty()) {
             return Outcome.of(Verdict.NO_MANDATE);
         }
-        var rows = new BatchRows(records, settlements, number, batch);
+        var rows = new BatchRows(records, settlements, number, batch.run().name(), batch.rows());
         Verdict verdict = settlements.runs().pay(payer, batch, rows.payable(), rows.bytes());
         if (verdict != Verdict.DONE) {
             return Outcome.of(verdict);

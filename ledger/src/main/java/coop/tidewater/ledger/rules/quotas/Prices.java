@@ -1,5 +1,11 @@
 package coop.tidewater.ledger.rules.quotas;
 
+import coop.tidewater.protocol.schedule.ScheduledBatch;
+
+import coop.tidewater.protocol.schedule.Schedule;
+
+import coop.tidewater.protocol.schedule.Escrow;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.protocol.access.Access;
@@ -129,6 +135,7 @@ public final class Prices {
             case Motion.Grant(Mandate mandate) -> of(mandate);
             case Motion.OfClaim(ClaimChange change) -> change.name().getBytes(UTF_8).length;
             case Motion.OfRent(RentChange change) -> change.name().getBytes(UTF_8).length;
+case Motion.OfEscrow(Escrow.Payout payout) -> bytesOf(payout.escrow());
             case Motion.PayDebt payment -> payment.debt().name().getBytes(UTF_8).length;
             case Motion.Pay invoice -> invoice.reference().getBytes(UTF_8).length;
             case Motion.KeepOnly _,
@@ -164,6 +171,26 @@ public final class Prices {
 
     public static long of(RentOffer offer) {
         return 2 * (CLAIM_BYTES + offer.name().getBytes(UTF_8).length);
+    }
+
+    /** Each payer has a copy. */
+    public static long of(Schedule schedule) {
+        var out = new Encoder();
+        schedule.encode(out);
+        return schedule.payers().size() * (CLAIM_BYTES + out.size());
+    }
+
+    public static long of(Schedule schedule, ScheduledBatch.Piece piece) {
+        return schedule.payers().size() * (CLAIM_BYTES + piece.bytes().length);
+    }
+
+    /** Each party has a copy. It is the same whatever is left of it. */
+    public static long of(Escrow escrow) {
+        return escrow.parties().size() * (CLAIM_BYTES + bytesOf(escrow));
+    }
+
+    private static long bytesOf(Escrow escrow) {
+        return CLAIM_BYTES + (escrow.name() + escrow.reference()).getBytes(UTF_8).length;
     }
 
     /** With room for every voter's ballot, so that none fails for memory. */
@@ -206,8 +233,8 @@ public final class Prices {
     }
 
     private static long lineBytes(Action action, Outcome outcome) {
-        if (action.operation() instanceof Operation.PayBatch batch && outcome.succeeded()) {
-            long nameBytes = batch.run().name().getBytes(UTF_8).length;
+        if (action.operation() instanceof Operation.WithRows batch && outcome.succeeded()) {
+            long nameBytes = batch.payment(action.signer(), 0).run().getBytes(UTF_8).length;
             return LINE_DISK_BYTES + batch.payments() * (LINE_DISK_BYTES + PAYERS_ROW_DISK_BYTES + 2 * nameBytes);
         }
         Optional<Operation.Credit> credit = action.credit(outcome);

@@ -1,0 +1,2 @@
+/** Payments on a date, payments that happen together, and credits that are held. */
+package coop.tidewater.protocol.schedule;
