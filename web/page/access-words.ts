@@ -104,6 +104,7 @@ export function isInEffect(motion: Motion, access: Access): boolean {
     case "payDebt":
     case "claim":
     case "rent":
+    case "escrow":
     case "bylaws":
     case "lapse":
       return false;
@@ -173,6 +174,7 @@ export function isAwaited(approval: Operation, { votes }: Access): boolean {
         isSameMotion(motion, { kind: "rent", change: { ...change, name: motion.change.name } })
       );
     }
+    if (approval.kind === "settleEscrow") return isSameMotion(motion, { kind: "escrow", payout: approval.payout });
     return approval.kind === "adoptBylaws" && isSameMotion(motion, { kind: "bylaws", bylaws: approval.bylaws });
   });
 }

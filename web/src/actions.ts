@@ -13,11 +13,13 @@ import { Fee, RecordWrites } from "./records.ts";
 import { RentChange } from "./rent.ts";
 import { Row } from "./row.ts";
 import { Name, RunId } from "./run-id.ts";
+import { Payout, payeeOf, payersOf, Schedule } from "./schedule.ts";
 import {
   type Codec,
   choice,
   concat,
   type Decoded,
+  equal,
   fixed,
   flag,
   list,
@@ -171,6 +173,11 @@ const grantedRole = where(choice(ROLES), (role) => role !== "invited", "being in
 export const Rows = list(Row, BATCH_ROWS);
 export type { Row };
 
+const batch = { run: RunId, index: varint, path: Path, rows: Rows };
+const AnyBatch = record(batch);
+export type Batch = Decoded<typeof AnyBatch>;
+export const Batch = where(AnyBatch, isInItsRun, "a batch is not the one that its run has in that place");
+
 const collection = { payer: varint, name: Name, recipient: varint, amount };
 
 const WireOperation = union({
@@ -210,7 +217,7 @@ const WireOperation = union({
   enact: [14, { proposal: varint, change: Change }],
   dismissSteward: [15, { account: varint }],
   setFrozen: [16, { account: varint, frozen: flag }],
-  payBatch: [17, { run: RunId, index: varint, path: Path, rows: Rows }],
+  payBatch: [17, batch],
   setPublicAddress: [18, { address: publicAddress }],
   withdrawApproval: [50, { proposal: varint }],
   move: [51, { address: text }],
@@ -227,6 +234,11 @@ const WireOperation = union({
   payDebt: [102, { payer: varint, debt: Debt, paid: varint, amount, searched: flag }],
   changeClaim: [100, { account: varint, change: ClaimChange }],
   changeRent: [103, { account: varint, change: RentChange }],
+  proposeSchedule: [104, { schedule: Schedule, batch: Batch }],
+  approveSchedule: [105, { account: varint, schedule: Schedule, credits: amount }],
+  cancelSchedule: [106, { account: varint, schedule: Schedule }],
+  sendSchedule: [107, { schedule: Schedule, batch: Batch }],
+  settleEscrow: [108, { account: varint, payout: Payout }],
   depart: [101, { account: varint, coop: Destination }],
   drawRoll: [120, { space: varint, roll: optional(varint), accounts: RollPart, isLast: flag }],
   openPoll: [121, { space: varint, roll: varint, question: PollQuestion, quorum: varint, closes: varint }],
@@ -292,7 +304,11 @@ export type PayDebt = Operation & { kind: "payDebt" };
 
 export const Operation = where(
   where(
-    AnyOperation,
+    where(
+      AnyOperation,
+      fitsItsSchedule,
+      "that batch or payer is not the schedule's, or a row is held for its own payer",
+    ),
     (operation) => operation.kind !== "payBatch" || isInItsRun(operation),
     "a batch is not the one that its run has in that place",
   ),
@@ -303,7 +319,17 @@ export const Operation = where(
 const isWholeIfARequest = ({ debt, paid, amount }: PayDebt) =>
   debt.kind !== "request" || (whole(paid) === 0n && whole(amount) === whole(debt.amount));
 
-function isInItsRun({ run, index, path, rows }: PayBatch): boolean {
+function fitsItsSchedule(operation: Operation): boolean {
+  if (operation.kind === "approveSchedule") return payersOf(operation.schedule).includes(whole(operation.account));
+  if (!("batch" in operation)) return true;
+  const { schedule, batch } = operation;
+  return (
+    equal(RunId.encode(batch.run), RunId.encode(schedule.run)) &&
+    schedule.legs.every(({ payer, hold }, place) => !hold || payer !== batch.rows[place]?.recipient)
+  );
+}
+
+function isInItsRun({ run, index, path, rows }: Batch): boolean {
   const batches = BigInt(Math.ceil(Number(run.rows) / BATCH_ROWS));
   const isFull = rows.length === Math.min(BATCH_ROWS, Number(run.rows) - Number(index) * BATCH_ROWS);
   return isFull && included(Rows.encode(rows), index, batches, path, run.root);
@@ -314,6 +340,8 @@ export function creditOf(operation: Operation): { recipient: bigint; amount: big
   if (operation.kind === "writeRecords") return operation.fee && { ...operation.fee, isIssued: false };
   if (operation.kind === "payDebt")
     return { recipient: operation.debt.creditor, amount: operation.amount, isIssued: false };
+  if (operation.kind === "settleEscrow")
+    return { recipient: payeeOf(operation.payout), amount: operation.payout.amount, isIssued: false };
   const paying = operation.kind === "enact" ? (issueIn(operation.change) ?? operation) : operation;
   if (
     paying.kind !== "transfer" &&

@@ -11,6 +11,7 @@ import { foldName } from "./payment-name.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
 import { amountOfMonth, firstDayOf, isAgreed, monthOfDay, nextMonthOf, Rent } from "./rent.ts";
 import { type MandateTerms, Rents, type RunningRent } from "./rents.ts";
+import { Schedules } from "./schedules.ts";
 import { sorts } from "./sorts.ts";
 import type { Sort } from "./tree.ts";
 import { equal, whole } from "./wire.ts";
@@ -75,12 +76,14 @@ export function isInArrears({ consent, left, day }: Due, time: bigint): boolean 
 /** Each list is in order of the other party. Rents run through the month that it is on this device. */
 export class Dues {
   readonly rents: Rents;
+  readonly schedules: Schedules;
   readonly #lists: PartyLists;
 
   constructor(client: Client, account: bigint, options: DuesOptions = {}) {
     const party = options.party === undefined ? undefined : whole(options.party, "an account");
     this.#lists = new PartyLists(client, whole(account, "an account"), { ...options, party });
     this.rents = new Rents(this.#lists);
+    this.schedules = new Schedules(this.#lists);
   }
 
   /**

@@ -178,6 +178,19 @@ export {
 } from "./rent.ts";
 export type { MandateTerms, OfferedRent, Rents, RunningRent } from "./rents.ts";
 export { REPEAT_MILLIS, rowsPaidBefore, rowsThatStandTwice } from "./run-review.ts";
+export { type Escrow, type Hold, idOf, isUpTo, type Payout, payersOf, type Schedule, utcDayAt } from "./schedule.ts";
+export {
+  approvalOfSchedule,
+  isScheduleApproved,
+  type OpenSchedule,
+  payOut,
+  rowsOfSchedule,
+  type ScheduleDraft,
+  type ScheduledRow,
+  type ScheduleOperation,
+  Schedules,
+  sendingsOf,
+} from "./schedules.ts";
 export { ActionClosed, isDenial, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
 export { type Dialect, type RegisterSheet, registerOfSheet, rentsOfSheet, rowsOfSheet } from "./sheet.ts";
 export { sorts, type Tenancy } from "./sorts.ts";

@@ -19,6 +19,7 @@ import { queries } from "./queries.ts";
 import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
 import { type Entry, meaningOf, type Receipt } from "./receipts.ts";
 import { otherNamesOf, sealTransfer } from "./references.ts";
+import type { ScheduleOperation } from "./schedules.ts";
 import { ActionClosed, type Setback } from "./setback.ts";
 import type { AccountCard } from "./state.ts";
 import { fateOf } from "./statement.ts";
@@ -252,6 +253,11 @@ export class Outbox {
 
   /** The same for changes of different rents. None does more if it is repeated. */
   changeRents(all: readonly RentOperation[], onEach?: (one: Collected<RentOperation>) => void) {
+    return this.#volley(all, onEach);
+  }
+
+  /** The same for a schedule's proposal, or for what is due of any. The ledger pays each batch and each payout once. */
+  schedule(all: readonly ScheduleOperation[], onEach?: (one: Collected<ScheduleOperation>) => void) {
     return this.#volley(all, onEach);
   }
 

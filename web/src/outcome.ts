@@ -84,6 +84,12 @@ const CLAIM_VERDICTS = [
   "paid meanwhile",
   "short notice",
   "beyond ceiling",
+  "no such schedule",
+  "too early",
+  "lapsed",
+  "not approved",
+  "no such escrow",
+  "row refused",
 ] as const;
 const POLL_AND_RECORD_VERDICTS = [
   "no such roll",

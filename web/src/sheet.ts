@@ -9,7 +9,7 @@ import type { Unit } from "./unit.ts";
 
 export type { Dialect };
 
-const payments = (unit: Unit): SheetKind<"account" | "credits" | "reference"> => ({
+const payments = (unit: Unit): SheetKind<"account" | "credits" | "reference" | "paid by" | "held"> => ({
   columns: {
     account: { otherHeadings: ["accountnumber", "accountno"] },
     credits: { otherHeadings: headingsIn(unit, "credits", "amount") },
@@ -18,6 +18,8 @@ const payments = (unit: Unit): SheetKind<"account" | "credits" | "reference"> =>
       doubtful: /^(memo|purpose|invoice(no|number|ref|reference)?)$/,
       isOptional: true,
     },
+    "paid by": { otherHeadings: ["paidby"], isOptional: true },
+    held: { otherHeadings: [], isOptional: true },
   },
   key: { column: "account", form: ACCOUNT_FORM },
   summed: "credits",
@@ -42,6 +44,10 @@ const people = (unit: Unit): SheetKind<"name" | "firstname" | "surname" | "balan
 export async function rowsOfSheet(file: Uint8Array, unit: Unit, dialect: Dialect = {}): Promise<Row[]> {
   const rows = await readSheet(file, payments(unit), unit, dialect, ({ cell, value, amount: amountIn }) => {
     const [recipient, amount] = [accountIn(value("account")), amountIn("credits")];
+    demand(
+      !ACCOUNT_FORM.test(value("paid by")) && !/^(yes|y|true|1)$/i.test(value("held")),
+      "it names its payer or is held, so it is for 'commons schedule add'",
+    );
     demand(amount > 0n, "a transfer moves at least one credit");
     const reference = textIn(cell("reference"), "reference").normalize("NFC");
     if (!reference) return { recipient, amount };

@@ -6,6 +6,7 @@ import { Key } from "./crypto.ts";
 import { BallotPaper, Constitution, constitutionPutOff, Poll, PollKey, pollPutOff, Roll } from "./polls.ts";
 import { KeyText, SpaceRecord } from "./records.ts";
 import { Rent, RentOffer } from "./rent.ts";
+import { Escrow, Schedule } from "./schedule.ts";
 import { CreditLine, Listing, Membership, RunRecord } from "./state.ts";
 import { KeyNumber, type Sort } from "./tree.ts";
 import { bytes, type Codec, choice, type Decoded, fixed, flag, list, record, text, varint } from "./wire.ts";
@@ -61,6 +62,9 @@ export const sorts = {
   /** Those that it has offered, and those that are offered to it. */
   rentOffers: ofAccount(53, ClaimKey, RentOffer),
   rentsOffered: ofAccount(54, ClaimKey, RentOffer),
+  /** Those of which it is a payer, and the held credits in which it has a part. `Dues.schedules` reads both. */
+  schedules: ofAccount(100, ClaimKey, Schedule),
+  escrows: ofAccount(102, ClaimKey, Escrow),
   /** A treasury's bylaws. */
   constitution: { ...ofAccount(70, Nothing, Constitution), putOff: constitutionPutOff },
   /** Moderators and admins are among them. */
@@ -94,5 +98,7 @@ export const RENT_STOPS = {
   ...ofAccount(50, ClaimKey, record({ due: varint, ends: flag })),
   putOff: (stop: { due: bigint; ends: boolean }, millis: bigint) => ({ ...stop, due: stop.due + millis }),
 };
+const Piece: Codec<Uint8Array> = { read: (reader) => reader.take(reader.remaining), encode: (piece) => piece };
+export const SCHEDULED_ROWS = ofAccount(101, ClaimKey, Piece);
 export const OWED_THROUGH = ofAccount(36, ClaimKey, KeyNumber);
 export const CLAIMED_THROUGH = ofAccount(37, ClaimKey, KeyNumber);

@@ -6,7 +6,7 @@ import type { Receipt } from "./receipts.ts";
 import type { ActionClosed } from "./setback.ts";
 
 /** A browser has only six exchanges under way, and each costs the check of a certificate. */
-const [EXCHANGES, ACTIONS_PER_EXCHANGE] = [4, 250];
+const [EXCHANGES, ACTIONS_PER_EXCHANGE, BATCHES_PER_EXCHANGE] = [4, 250, 8];
 
 export type Collection = Operation & { kind: "collect" };
 
@@ -26,7 +26,7 @@ export async function sendVolley<T extends Operation>(
     const queue = all.filter((rent) => monthOf(rent) === month);
     const lane = async () => {
       while (queue.length > 0) {
-        const rents = queue.splice(0, ACTIONS_PER_EXCHANGE);
+        const rents = queue.splice(0, "batch" in (queue[0] as T) ? BATCHES_PER_EXCHANGE : ACTIONS_PER_EXCHANGE);
         const actions = await Promise.all(rents.map((rent) => member.signAs(number++, rent)));
         const answers = await member.client.submitAll(actions, { ...trying, patienceMillis: Infinity });
         await Promise.all(answers.map((answer, at) => take(rents[at] as T, actions[at] as Action, answer)));

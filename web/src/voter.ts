@@ -192,6 +192,7 @@ function check(electorate: Electorate, signer: Voter, ward: Party, motion: Motio
     case "payDebt":
     case "claim":
     case "rent":
+    case "escrow":
     case "bylaws":
     case "lapse":
       return "unfit change";

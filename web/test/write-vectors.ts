@@ -68,6 +68,29 @@ const vector = (name: string, given: string | Uint8Array, result = REJECTED) => 
 async function actions() {
   const newKey = await provePossession(KEY);
   const envelope = { salt: new Uint8Array(16), text: new Uint8Array(40) };
+  const swap = new PaymentRun("Swap", [
+    { recipient: 9n, amount: 300n, reference: "Flour" },
+    { recipient: 7n, amount: 40n },
+  ]);
+  const terms = { lastDay: 21_183n, arbiter: 3n };
+  const schedule = {
+    owner: 7n,
+    run: swap.id,
+    firstDay: 20_850n,
+    lastDay: 20_860n,
+    secret: 77n,
+    legs: [{ payer: 7n, hold: terms }, { payer: 9n }],
+  };
+  const escrow = {
+    name: "Swap",
+    row: 0n,
+    payer: 7n,
+    recipient: 9n,
+    amount: 300n,
+    reference: "Flour",
+    terms,
+    secret: 77n,
+  };
   const operations: Operation[] = [
     { kind: "transfer", recipient: 9n, amount: MAX_VARINT, reference: "Rent, flat 12 ✓" },
     { kind: "enrol", newKey },
@@ -202,6 +225,11 @@ async function actions() {
       ...paymentOf(7n, { kind: "request", creditor: 9n, name: "", amount: 12n, made: 1_800_000_000n }, 0n, 12n),
       searched: true,
     },
+    { kind: "proposeSchedule", schedule, batch: swap.batch(0) },
+    { kind: "approveSchedule", account: 9n, schedule, credits: 40n },
+    { kind: "cancelSchedule", account: 9n, schedule },
+    { kind: "sendSchedule", schedule, batch: swap.batch(0) },
+    { kind: "settleEscrow", account: 3n, payout: { escrow, releases: true, amount: 100n } },
   ];
   const signed = await Promise.all(operations.map((operation) => coops.sign(operation)));
   const post = signed.find(({ operation }) => operation.kind === "post") as Action;

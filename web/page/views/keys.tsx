@@ -15,6 +15,7 @@ import { AskToLeave } from "./membership.tsx";
 import { Readers } from "./readers.tsx";
 import { RentTerms } from "./rent-terms.tsx";
 import { ApproveRun } from "./runs.tsx";
+import { ScheduleLists } from "./schedules.tsx";
 import { Trustees } from "./trustees.tsx";
 import { Claim, KeepOnlyThisDevice, Votes } from "./votes.tsx";
 
@@ -133,6 +134,7 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
           <MandateList {...treasury} />
           <PayInvoice session={session} treasury={account} />
           <ApproveRun {...treasury} />
+          {treasury.session.connection.hasDebts && <ScheduleLists {...treasury} />}
           <SetUpMonthly {...treasury} />
           <GiveAllowance {...treasury} />
           <ClaimLists {...treasury} />

@@ -8,6 +8,7 @@ import { MakeSpareKey } from "./key-file.tsx";
 import { OwnMandates } from "./mandates.tsx";
 import { Pay, Request } from "./pay.tsx";
 import { RentTerms } from "./rent-terms.tsx";
+import { ScheduleLists } from "./schedules.tsx";
 import { Statement } from "./statement.tsx";
 import { Steward } from "./steward.tsx";
 
@@ -52,6 +53,11 @@ export function Money({ session }: { session: Session }) {
         {own && session.connection.hasDebts && (
           <Card title="Rents">
             <RentTerms {...own} />
+          </Card>
+        )}
+        {own && session.connection.hasDebts && (
+          <Card title="On a date, together, or held">
+            <ScheduleLists {...own} />
           </Card>
         )}
         {own && !session.connection.isInVersion1 && (

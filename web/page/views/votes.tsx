@@ -24,6 +24,7 @@ import { reviewByName, reviewTreasurysDebt } from "./invoices.tsx";
 import { withKeyFile } from "./key-file.tsx";
 import { reviewMonthly } from "./mandates.tsx";
 import { reviewRentChange } from "./rent-changes.tsx";
+import { reviewPayout } from "./schedule-steps.tsx";
 
 const isRun = (motion: Motion) => motion.kind === "grant" && motion.mandate.kind === "forRun";
 
@@ -34,6 +35,7 @@ function reviewAgreement(session: Session, account: bigint, motion: Motion): Pro
   if (motion.kind === "payDebt") return reviewTreasurysDebt(session, account, motion);
   if (motion.kind === "claim") return reviewClaimChange(session, account, motion.change);
   if (motion.kind === "rent") return reviewRentChange(session, account, motion.change);
+  if (motion.kind === "escrow") return Promise.resolve(reviewPayout(session, account, motion.payout));
   if (motion.kind === "bylaws") return reviewBylaws(session, account, motion.bylaws);
   return reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
 }
@@ -74,7 +76,9 @@ export function Votes({ session, account, access }: Guarded) {
             <span class="grow">
               {nameOf(vote.voter)} votes to {motionWords(vote.motion, access)}.
               {isRun(vote.motion) && vote.voter !== voter && (
-                <small>To agree, read its rows, and approve the same file under the same name.</small>
+                <small>
+                  To agree, read its rows, and approve the same file under the same name. A schedule is listed below.
+                </small>
               )}
               {hasFallen(vote) && (
                 <small class="bad">

@@ -1,27 +1,28 @@
 package coop.tidewater.client;
 
-import java.util.List;
-import coop.tidewater.protocol.state.RunRecord;
-import coop.tidewater.protocol.action.Payment;
-import coop.tidewater.protocol.proof.Query;
+import static coop.tidewater.protocol.wire.MalformedException.require;
+
 import coop.tidewater.protocol.Version;
-import java.security.SecureRandom;
-import coop.tidewater.protocol.schedule.Schedule;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Payment;
+import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.schedule.Escrow;
+import coop.tidewater.protocol.schedule.Schedule;
+import coop.tidewater.protocol.schedule.ScheduledBatch;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
-import java.util.TreeMap;
-import java.util.BitSet;
-import java.util.ArrayList;
-import coop.tidewater.protocol.schedule.Escrow;
-import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.wire.MalformedException;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.RunId;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
-import coop.tidewater.protocol.schedule.ScheduledBatch;
-import static coop.tidewater.protocol.wire.MalformedException.require;
+import java.util.TreeMap;
 
 /**
  * The schedules of which an account is a payer, and the held credits in which it has a part, proved complete. It blocks.
@@ -42,7 +43,8 @@ public final class Schedules {
      * @param isWhole whether the ledger has every batch that is unpaid. Its proposal may have been interrupted
      * @param isApproved by that account. No payer can read the others' approvals
      */
-    public record Open(long account, Schedule schedule, List<ScheduledBatch> unpaid, boolean isWhole, boolean isApproved) {
+    public record Open(
+            long account, Schedule schedule, List<ScheduledBatch> unpaid, boolean isWhole, boolean isApproved) {
         public List<Payment> rows() {
             return unpaid.stream().flatMap(part -> part.payments().stream()).toList();
         }
@@ -62,7 +64,9 @@ public final class Schedules {
         }
 
         public List<Operation.OfSchedule> sendings() {
-            return unpaid.stream().<Operation.OfSchedule>map(Operation.SendSchedule::new).toList();
+            return unpaid.stream()
+                    .<Operation.OfSchedule>map(Operation.SendSchedule::new)
+                    .toList();
         }
     }
 
@@ -76,8 +80,13 @@ public final class Schedules {
         /** Only the sending of that one. */
         public Agenda of(Schedule schedule) {
             return new Agenda(
-                    operations.stream().filter(each -> each instanceof Operation.SendSchedule send && send.part().schedule().equals(schedule)).toList(),
-                    stuck.stream().filter(open -> open.schedule.equals(schedule)).toList());
+                    operations.stream()
+                            .filter(each -> each instanceof Operation.SendSchedule send
+                                    && send.part().schedule().equals(schedule))
+                            .toList(),
+                    stuck.stream()
+                            .filter(open -> open.schedule.equals(schedule))
+                            .toList());
         }
     }
 
@@ -112,23 +121,35 @@ public final class Schedules {
     }
 
     private Optional<Schedule> termsOf(long owner, String name) {
-        return lists.reader().read(new Query.OfEntry<>(Sorts.SCHEDULES, account, ClaimKey.of(owner, name, 0))).value();
+        return lists.reader()
+                .read(new Query.OfEntry<>(Sorts.SCHEDULES, account, ClaimKey.of(owner, name, 0)))
+                .value();
     }
 
     public Open open(Schedule schedule) {
         // In this order, a batch that is paid meanwhile is not taken for missing.
         List<ScheduledBatch> stored = batchesOf(schedule);
         RunId id = schedule.id();
-        BitSet unpaid = lists.reader().read(new Query.OfRun(account, id.name())).value()
+        BitSet unpaid = lists.reader()
+                .read(new Query.OfRun(account, id.name()))
+                .value()
                 .filter(run -> run.id().equals(id))
                 .orElseGet(() -> RunRecord.begun(account, id))
                 .unpaid();
-        List<ScheduledBatch> left = stored.stream().filter(part -> unpaid.get(part.batch().index())).toList();
-        return new Open(account, schedule, left, !left.isEmpty() && left.size() == unpaid.cardinality(), isApproved(schedule, lists.own()));
+        List<ScheduledBatch> left =
+                stored.stream().filter(part -> unpaid.get(part.batch().index())).toList();
+        return new Open(
+                account,
+                schedule,
+                left,
+                !left.isEmpty() && left.size() == unpaid.cardinality(),
+                isApproved(schedule, lists.own()));
     }
 
     private static boolean isApproved(Schedule schedule, Reading<Account> own) {
-        return own.value().flatMap(found -> schedule.approvalIn(found.accessAt(own.block().timeMillis()))).isPresent();
+        return own.value()
+                .flatMap(found -> schedule.approvalIn(found.accessAt(own.block().timeMillis())))
+                .isPresent();
     }
 
     private List<ScheduledBatch> batchesOf(Schedule schedule) {
@@ -137,8 +158,11 @@ public final class Schedules {
                 Sorts.SCHEDULED_ROWS,
                 schedule.key(),
                 schedule.key()::hasNameOf,
-                Math.min(Query.OfEntries.MAX_LIMIT, schedule.run().batches() * (schedule.isShort() ? 1 : ScheduledBatch.MAX_PIECES)),
-                (key, piece) -> pieces.computeIfAbsent(key.slot() / ScheduledBatch.MAX_PIECES, _ -> new ArrayList<>()).add(piece));
+                Math.min(
+                        Query.OfEntries.MAX_LIMIT,
+                        schedule.run().batches() * (schedule.isShort() ? 1 : ScheduledBatch.MAX_PIECES)),
+                (key, piece) -> pieces.computeIfAbsent(key.slot() / ScheduledBatch.MAX_PIECES, _ -> new ArrayList<>())
+                        .add(piece));
         var batches = new ArrayList<ScheduledBatch>();
         for (List<ScheduledBatch.Piece> ofOne : pieces.values()) {
             try {
@@ -152,11 +176,15 @@ public final class Schedules {
 
     /** The draft's batches. If the ledger has a schedule of that owner and name they share its secret, so that a repeat is the same schedule. */
     public List<ScheduledBatch> batchesOf(ScheduleDraft draft) {
-        return draft.batches(termsOf(draft.owner(), draft.name()).map(Schedule::secret).orElseGet(() -> DICE.nextLong(Long.MAX_VALUE)));
+        return draft.batches(termsOf(draft.owner(), draft.name())
+                .map(Schedule::secret)
+                .orElseGet(() -> DICE.nextLong(Long.MAX_VALUE)));
     }
 
     public List<Operation.OfSchedule> proposalOf(ScheduleDraft draft) {
-        return batchesOf(draft).stream().<Operation.OfSchedule>map(Operation.ProposeSchedule::new).toList();
+        return batchesOf(draft).stream()
+                .<Operation.OfSchedule>map(Operation.ProposeSchedule::new)
+                .toList();
     }
 
     public Agenda due() {
@@ -165,11 +193,17 @@ public final class Schedules {
         var agenda = new Agenda(new ArrayList<>(), new ArrayList<>());
         for (Escrow escrow : escrows()) {
             if (escrow.hasLapsedAt(timeMillis)) {
-                agenda.operations.add(new Operation.SettleEscrow(account, new Escrow.Payout(escrow, false, escrow.amount())));
+                agenda.operations.add(
+                        new Operation.SettleEscrow(account, new Escrow.Payout(escrow, false, escrow.amount())));
             }
         }
-        long spendable = own.value().filter(found -> !found.frozen() && !found.accessAt(timeMillis).isLocked()).map(Account::spendable).orElse(0L);
-        for (Schedule schedule : all().stream().sorted(Comparator.comparingLong(Schedule::firstDay)).toList()) {
+        long spendable = own.value()
+                .filter(found -> !found.frozen() && !found.accessAt(timeMillis).isLocked())
+                .map(Account::spendable)
+                .orElse(0L);
+        for (Schedule schedule : all().stream()
+                .sorted(Comparator.comparingLong(Schedule::firstDay))
+                .toList()) {
             boolean isApproved = isApproved(schedule, own);
             if (schedule.hasLapsedAt(timeMillis) && (isApproved || schedule.owner() == account)) {
                 agenda.operations.add(new Operation.CancelSchedule(account, schedule));

@@ -50,6 +50,8 @@ import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.records.Fee;
 import coop.tidewater.protocol.records.RecordWrite;
 import coop.tidewater.protocol.records.SpaceRecord;
+import coop.tidewater.protocol.schedule.Escrow;
+import coop.tidewater.protocol.schedule.ScheduledBatch;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.state.Change;
@@ -69,6 +71,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -242,6 +245,23 @@ class SharedVectorsTest {
         });
     }
 
+    private static ScheduledBatch swap() {
+        List<ScheduleDraft.Row> rows = List.of(
+                new ScheduleDraft.Row(
+                        7,
+                        new Operation.Transfer(9, 300, "Flour"),
+                        Optional.of(new Escrow.Terms(21_183, OptionalLong.of(3)))),
+                new ScheduleDraft.Row(9, new Operation.Transfer(7, 40)));
+        return new ScheduleDraft(
+                        7,
+                        "Swap",
+                        Optional.of(LocalDate.ofEpochDay(20_850)),
+                        Optional.of(LocalDate.ofEpochDay(20_860)),
+                        rows)
+                .batches(77)
+                .getFirst();
+    }
+
     private static Operation operationCalled(String name) {
         return switch (name) {
             case "transfer" -> new Operation.Transfer(9, Long.MAX_VALUE, "Rent, flat 12 ✓");
@@ -257,6 +277,12 @@ class SharedVectorsTest {
                 new Operation.ChangeClaim(7, ClaimChange.forgive(9, "Rent", ClaimKey.slotOf(684), 50));
             case "changeRent" ->
                 new ChangeRent(7, RentChange.accept(9, new RentOffer("Rent", 600, 20_819, 21_183), 650));
+            case "proposeSchedule" -> new Operation.ProposeSchedule(swap());
+            case "approveSchedule" -> new Operation.ApproveSchedule(9, swap().schedule(), 40);
+            case "cancelSchedule" -> new Operation.CancelSchedule(9, swap().schedule());
+            case "sendSchedule" -> new Operation.SendSchedule(swap());
+            case "settleEscrow" ->
+                new Operation.SettleEscrow(3, new Escrow.Payout(swap().escrows().getFirst(), true, 100));
             case "drawRoll" -> new Operation.DrawRoll(2, OptionalLong.of(4), List.of(7L, 9L, 300L), true);
             case "openPoll" ->
                 new Operation.OpenPoll(

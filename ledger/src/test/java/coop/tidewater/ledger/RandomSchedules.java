@@ -1,35 +1,43 @@
 package coop.tidewater.ledger;
 
-import java.util.Random;
-import coop.tidewater.protocol.schedule.ScheduledBatch;
-import java.util.Map;
-import coop.tidewater.protocol.claim.Claim;
-import java.util.ArrayList;
-import java.util.Objects;
-import java.util.OptionalLong;
-import coop.tidewater.protocol.tree.Sort;
-import coop.tidewater.ledger.rules.quotas.Prices;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.protocol.schedule.Schedule;
-import coop.tidewater.protocol.tree.Sorts;
-import java.util.List;
-import coop.tidewater.protocol.action.Operation;
-import java.util.function.LongSupplier;
-import coop.tidewater.protocol.schedule.Escrow;
-import coop.tidewater.protocol.claim.ClaimKey;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.schedule.Escrow;
+import coop.tidewater.protocol.schedule.Schedule;
+import coop.tidewater.protocol.schedule.ScheduledBatch;
+import coop.tidewater.protocol.tree.Sort;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.function.LongSupplier;
+
 /** Operations on schedules and held credits for a random life: mostly the next step of what the ledger has, and sometimes anything. */
-record RandomSchedules(Random random, Ledger ledger, LongSupplier party, LongSupplier amount, List<ScheduledBatch> known) {
+record RandomSchedules(
+        Random random, Ledger ledger, LongSupplier party, LongSupplier amount, List<ScheduledBatch> known) {
     Operation next(long account, long timeMillis) {
-        List<Escrow> held = List.copyOf(Town.list(ledger, Sorts.ESCROWS, account, ClaimKey.firstOf(0)).values());
+        List<Escrow> held = List.copyOf(
+                Town.list(ledger, Sorts.ESCROWS, account, ClaimKey.firstOf(0)).values());
         if (!held.isEmpty() && random.nextInt(3) == 0) {
             Escrow escrow = random.nextInt(9) == 0 ? any(held).withAmount(amount.getAsLong()) : any(held);
-            return new Operation.SettleEscrow(account, new Escrow.Payout(escrow, random.nextBoolean(), random.nextBoolean() ? escrow.amount() : 1));
+            return new Operation.SettleEscrow(
+                    account,
+                    new Escrow.Payout(escrow, random.nextBoolean(), random.nextBoolean() ? escrow.amount() : 1));
         }
-        var listed = Town.list(ledger, Sorts.SCHEDULES, account, ClaimKey.firstOf(0)).values();
-        List<ScheduledBatch> parts = known.stream().filter(part -> listed.contains(part.schedule()) || random.nextInt(10 * known.size()) == 0).toList();
+        var listed =
+                Town.list(ledger, Sorts.SCHEDULES, account, ClaimKey.firstOf(0)).values();
+        List<ScheduledBatch> parts = known.stream()
+                .filter(part -> listed.contains(part.schedule()) || random.nextInt(10 * known.size()) == 0)
+                .toList();
         if (parts.isEmpty() || random.nextInt(12) == 0) {
             known.addAll(fresh(account, Math.min(Claim.dayAt(timeMillis), Claim.LAST_DAY - 60)));
             return new Operation.ProposeSchedule(known.getLast());
@@ -38,7 +46,13 @@ record RandomSchedules(Random random, Ledger ledger, LongSupplier party, LongSup
         return switch (random.nextInt(12)) {
             case 0 -> new Operation.CancelSchedule(account, part.schedule());
             case 1, 2 -> new Operation.ProposeSchedule(part);
-            case 3, 4, 5, 6, 7 -> new Operation.ApproveSchedule(account, part.schedule(), random.nextInt(4) == 0 ? amount.getAsLong() : Long.MAX_VALUE);
+            case 3, 4, 5, 6, 7 ->
+                new Operation.ApproveSchedule(
+                        part.schedule().payers().contains(account)
+                                ? account
+                                : part.schedule().owner(),
+                        part.schedule(),
+                        random.nextInt(4) == 0 ? amount.getAsLong() : Long.MAX_VALUE);
             default -> new Operation.SendSchedule(part);
         };
     }
@@ -53,12 +67,19 @@ record RandomSchedules(Random random, Ledger ledger, LongSupplier party, LongSup
         for (int row = 0; row < count; row++) {
             long payer = row == 0 || random.nextBoolean() ? owner : other;
             long recipient = count > 3 ? other : party.getAsLong();
-            rows.add(new Operation.Transfer(recipient, count > 3 ? 1 : amount.getAsLong(), count > 3 ? "" : any(List.of("", "", "r", "No. 1"))));
+            rows.add(new Operation.Transfer(
+                    recipient,
+                    count > 3 ? 1 : amount.getAsLong(),
+                    count > 3 ? "" : any(List.of("", "", "r", "No. 1"))));
             OptionalLong arbiter = random.nextBoolean() ? OptionalLong.empty() : OptionalLong.of(party.getAsLong());
-            legs.add(new Schedule.Leg(payer, Optional.of(new Escrow.Terms(lastDay + random.nextInt(9), arbiter)).filter(_ -> payer != recipient && random.nextBoolean())));
+            legs.add(new Schedule.Leg(
+                    payer,
+                    Optional.of(new Escrow.Terms(lastDay + random.nextInt(9), arbiter))
+                            .filter(_ -> payer != recipient && random.nextBoolean())));
         }
         String name = random.nextInt(9) == 0 ? "a" : "schedule " + known.size();
-        return SchedulesTest.schedule(owner, name, firstDay, lastDay, count > Schedule.SHORT_ROWS ? List.of() : legs, rows);
+        return SchedulesTest.schedule(
+                owner, name, firstDay, lastDay, count > Schedule.SHORT_ROWS ? List.of() : legs, rows);
     }
 
     private <T> T any(List<T> some) {
@@ -73,15 +94,21 @@ record RandomSchedules(Random random, Ledger ledger, LongSupplier party, LongSup
             long bytes = 0;
             Map<ClaimKey, Schedule> schedules = Town.list(ledger, Sorts.SCHEDULES, account, ClaimKey.firstOf(0));
             for (Schedule schedule : schedules.values()) {
-                schedule.payers().forEach(payer -> requireCopy(ledger, Sorts.SCHEDULES, payer, schedule.key(), schedule));
+                schedule.payers()
+                        .forEach(payer -> requireCopy(ledger, Sorts.SCHEDULES, payer, schedule.key(), schedule));
                 bytes += schedule.owner() == account ? Prices.of(schedule) : 0;
             }
-            for (var piece : Town.list(ledger, Sorts.SCHEDULED_ROWS, account, ClaimKey.firstOf(0)).entrySet()) {
-                Schedule schedule = Objects.requireNonNull(schedules.get(piece.getKey().withSlot(0)));
-                schedule.payers().forEach(payer -> requireCopy(ledger, Sorts.SCHEDULED_ROWS, payer, piece.getKey(), piece.getValue()));
+            for (var piece : Town.list(ledger, Sorts.SCHEDULED_ROWS, account, ClaimKey.firstOf(0))
+                    .entrySet()) {
+                Schedule schedule =
+                        Objects.requireNonNull(schedules.get(piece.getKey().withSlot(0)));
+                schedule.payers()
+                        .forEach(payer ->
+                                requireCopy(ledger, Sorts.SCHEDULED_ROWS, payer, piece.getKey(), piece.getValue()));
                 bytes += schedule.owner() == account ? Prices.of(schedule, piece.getValue()) : 0;
             }
-            for (Escrow escrow : Town.list(ledger, Sorts.ESCROWS, account, ClaimKey.firstOf(0)).values()) {
+            for (Escrow escrow : Town.list(ledger, Sorts.ESCROWS, account, ClaimKey.firstOf(0))
+                    .values()) {
                 escrow.parties().forEach(party -> requireCopy(ledger, Sorts.ESCROWS, party, escrow.key(), escrow));
                 credits += escrow.payer() == account ? escrow.amount() : 0;
                 bytes += escrow.payer() == account ? Prices.of(escrow) : 0;

@@ -252,7 +252,8 @@ final class AccountRows {
                             "claims where creditor",
                             "debts where debtor",
                             "rents where recipient",
-"schedules where account", "escrows where account",
+                            "schedules where account",
+                            "escrows where account",
                             "subscriptions where account")
                     .forEach(rows -> database.run("delete from " + rows + " = ?", account));
         }

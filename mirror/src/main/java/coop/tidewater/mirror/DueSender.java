@@ -1,24 +1,23 @@
 package coop.tidewater.mirror;
 
-import java.util.concurrent.locks.LockSupport;
-import java.io.IOException;
-
-import java.util.List;
-import java.time.Duration;
-import coop.tidewater.protocol.crypto.SigningKey;
-import coop.tidewater.client.Schedules;
-import coop.tidewater.protocol.claim.Claim;
-import java.time.Instant;
-import java.util.Collections;
-import coop.tidewater.client.outbox.Sent;
-import coop.tidewater.client.outbox.OutboxException;
-import java.util.HashMap;
-import java.util.ArrayList;
-import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.client.Dues;
+import coop.tidewater.client.Schedules;
 import coop.tidewater.client.outbox.Outbox;
+import coop.tidewater.client.outbox.OutboxException;
+import coop.tidewater.client.outbox.Sent;
+import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.crypto.SigningKey;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Sends what has fallen due: the mirrored accounts' approved schedules, the return of lapsed credits, and the rents that are owed to its own
@@ -109,14 +108,17 @@ public final class DueSender {
                     "select count(*), max(month) from claims where creditor = ? and kind = 'rent' and outstanding > 0 having count(*) > 0",
                     row -> new Look(account, true, row.getLong(1) + " " + row.getString(2)),
                     account));
-            looks.addAll(database.select("""
+            looks.addAll(database.select(
+                    """
                     select account, count(*), max(name) from (
                       select account, name from schedules
                       where (approved is not null and coalesce(first_day, '') <= ?) or (account = owner and last_day < ?)
                       union all select account, name from escrows where last_day < ?
                     ) as due group by account order by account""",
                     row -> new Look(row.getLong(1), false, row.getLong(2) + " " + row.getString(3)),
-                    today, today, today));
+                    today,
+                    today,
+                    today));
             return looks;
         }
     }
@@ -125,7 +127,8 @@ public final class DueSender {
         Dues dues = Dues.of(setup.client(), look.account);
         if (look.isForRents) {
             List<Operation.Collect> rents = dues.owedTo().stream()
-                    .filter(due -> due.mandate().filter(mandate -> !mandate.held()).isPresent())
+                    .filter(due ->
+                            due.mandate().filter(mandate -> !mandate.held()).isPresent())
                     .flatMap(due -> due.collection().stream())
                     .filter(this::mayTry)
                     .toList();
@@ -141,7 +144,8 @@ public final class DueSender {
                 listener.cannotPay(stuck);
             }
         }
-        List<Operation.OfSchedule> due = agenda.operations().stream().filter(this::mayTry).toList();
+        List<Operation.OfSchedule> due =
+                agenda.operations().stream().filter(this::mayTry).toList();
         if (!due.isEmpty()) {
             outbox.schedule(account, key, due, new Results<>());
         }
@@ -154,7 +158,8 @@ public final class DueSender {
 
     private void pause(Object what) {
         Pause last = pauses.get(what);
-        Duration length = last == null ? FIRST_WAIT : Collections.min(List.of(last.length.multipliedBy(4), LONGEST_WAIT));
+        Duration length =
+                last == null ? FIRST_WAIT : Collections.min(List.of(last.length.multipliedBy(4), LONGEST_WAIT));
         pauses.put(what, new Pause(length, Instant.now().plus(length)));
     }
 

@@ -135,7 +135,17 @@ final class MirrorWriter implements AutoCloseable {
     private void rewind() {
         accounts.writeBalances(cursor.position());
         AccountRows.rewind(database, cursor.position());
-        Stream.of("roles", "claims", "debts", "rents", "rent_offers", "schedules", "escrows", "spaces", "posts", "erasures")
+        Stream.of(
+                        "roles",
+                        "claims",
+                        "debts",
+                        "rents",
+                        "rent_offers",
+                        "schedules",
+                        "escrows",
+                        "spaces",
+                        "posts",
+                        "erasures")
                 .forEach(table -> database.run("delete from " + table));
         database.noteErasure();
         notices.ofRescue(cursor.position());

@@ -1,33 +1,38 @@
 package coop.tidewater.mirror;
 
-import java.util.List;
-import java.util.OptionalLong;
-import coop.tidewater.protocol.action.Payment;
-import coop.tidewater.protocol.proof.Query;
-import coop.tidewater.client.LedgerFeed;
-import coop.tidewater.client.Schedules;
-import coop.tidewater.protocol.claim.Claim;
-import coop.tidewater.protocol.schedule.Schedule;
-import coop.tidewater.protocol.access.Access;
-import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.access.Mandate;
-import coop.tidewater.client.Reading;
-import coop.tidewater.mirror.sql.Database;
-import coop.tidewater.client.LedgerClient;
-import java.util.stream.Stream;
-import java.time.LocalDate;
-import coop.tidewater.protocol.schedule.Escrow;
 import coop.tidewater.client.Dues;
-import coop.tidewater.protocol.state.Account;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerFeed;
+import coop.tidewater.client.Reading;
+import coop.tidewater.client.Schedules;
+import coop.tidewater.mirror.sql.Database;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
-import java.util.Optional;
+import coop.tidewater.protocol.action.Payment;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.schedule.Escrow;
+import coop.tidewater.protocol.schedule.Schedule;
 import coop.tidewater.protocol.schedule.ScheduledBatch;
+import coop.tidewater.protocol.state.Account;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** The tables of schedules and held credits. */
 record ScheduleRows(LedgerClient client, Database database, RefreshQueue refreshes, AccountRows accounts) {
     void take(LedgerFeed.Entry entry) {
-        if (entry.leaf().outcome().succeeded() && entry.leaf().transaction() instanceof Action action && action.operation() instanceof Operation.OfSchedule done) {
-            partiesOf(done).distinct().filter(accounts::follows).forEach(party -> refreshes.ask(new Refresh(Refresh.Of.SCHEDULES, party)));
+        if (entry.leaf().outcome().succeeded()
+                && entry.leaf().transaction() instanceof Action action
+                && action.operation() instanceof Operation.OfSchedule done) {
+            partiesOf(done)
+                    .distinct()
+                    .filter(accounts::follows)
+                    .forEach(party -> refreshes.ask(new Refresh(Refresh.Of.SCHEDULES, party)));
         } else if (entry.leaf().transaction() instanceof Payment row && row.isHeld() && accounts.follows(row.payer())) {
             // A filtered feed has the row, but not its batch.
             refreshes.ask(new Refresh(Refresh.Of.SCHEDULES, row.payer()));
@@ -40,7 +45,9 @@ record ScheduleRows(LedgerClient client, Database database, RefreshQueue refresh
             case Operation.ApproveSchedule asked -> Stream.of(asked.account());
             case Operation.CancelSchedule asked -> asked.schedule().payers().stream();
             case Operation.SendSchedule(ScheduledBatch part) ->
-                Stream.concat(part.schedule().payers().stream(), part.escrows().stream().flatMap(escrow -> escrow.parties().stream()));
+                Stream.concat(
+                        part.schedule().payers().stream(),
+                        part.escrows().stream().flatMap(escrow -> escrow.parties().stream()));
             case Operation.SettleEscrow asked -> asked.payout().escrow().parties().stream();
         };
     }

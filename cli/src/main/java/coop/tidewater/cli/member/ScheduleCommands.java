@@ -1,45 +1,43 @@
 package coop.tidewater.cli.member;
 
-import java.io.IOException;
-
+import coop.tidewater.cli.member.ClaimCommands.Party;
+import coop.tidewater.cli.options.Acting;
+import coop.tidewater.cli.options.Online;
+import coop.tidewater.cli.sheet.ScheduleSheet;
 import coop.tidewater.cli.sheet.Sheet;
-import java.util.Locale;
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.ScheduleWords;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.ScheduleDraft;
+import coop.tidewater.client.Schedules;
+import coop.tidewater.client.outbox.Sent;
+import coop.tidewater.client.payments.Version1Forms;
+import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.PaymentName;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.schedule.Escrow;
+import coop.tidewater.protocol.schedule.Schedule;
+import coop.tidewater.protocol.schedule.ScheduledBatch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import coop.tidewater.client.Schedules;
-import coop.tidewater.protocol.action.Verdict;
-import coop.tidewater.client.outbox.Sent;
-import java.util.stream.Collectors;
-import coop.tidewater.protocol.action.PaymentName;
-import org.jspecify.annotations.Nullable;
-import coop.tidewater.cli.user.CommandException;
-import coop.tidewater.protocol.schedule.Escrow;
-import coop.tidewater.cli.user.ScheduleWords;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.client.payments.Version1Forms;
-import coop.tidewater.client.ScheduleDraft;
-import java.util.List;
-import java.util.OptionalLong;
-import coop.tidewater.cli.user.Session;
-import coop.tidewater.client.AccountName;
-import picocli.CommandLine.Command;
-import coop.tidewater.protocol.Version;
-import coop.tidewater.protocol.Unit;
-import coop.tidewater.cli.options.Acting;
-import coop.tidewater.protocol.schedule.Schedule;
-import coop.tidewater.cli.user.Words;
-import picocli.CommandLine.Mixin;
-import java.util.ArrayList;
-import coop.tidewater.cli.sheet.ScheduleSheet;
-import java.time.LocalDate;
-import coop.tidewater.cli.options.Online;
-import java.util.Optional;
-import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.schedule.ScheduledBatch;
-
-import coop.tidewater.cli.member.ClaimCommands.Party;
 
 @Command(name = "schedule", description = "Pay on a date, pay together, and hold deposits.")
 public final class ScheduleCommands {
@@ -50,7 +48,11 @@ public final class ScheduleCommands {
 
     /** All that makes a schedule what it is. */
     static final class Terms {
-        @Parameters(index = "0", paramLabel = "ACCOUNT|FILE.csv", description = "A recipient, or a sheet with the columns account and credits, and perhaps reference, paid by and held.")
+        @Parameters(
+                index = "0",
+                paramLabel = "ACCOUNT|FILE.csv",
+                description =
+                        "A recipient, or a sheet with the columns account and credits, and perhaps reference, paid by and held.")
         private String written;
 
         @Parameters(index = "1", paramLabel = AMOUNT, arity = "0..1", description = "For one recipient.")
@@ -59,19 +61,33 @@ public final class ScheduleCommands {
         @Mixin
         private SheetOptions saved;
 
-        @Option(names = "--run", required = true, paramLabel = "NAME", description = "Its name, which each payer can pay once. Operators can read it.")
+        @Option(
+                names = "--run",
+                required = true,
+                paramLabel = "NAME",
+                description = "Its name, which each payer can pay once. Operators can read it.")
         private String name;
 
         @Option(names = "--on", paramLabel = DAY, description = "Its first day, in UTC (default: at once).")
         private @Nullable LocalDate from;
 
-        @Option(names = "--through", paramLabel = DAY, description = "Its last day (default: none, or that of --hold-through).")
+        @Option(
+                names = "--through",
+                paramLabel = DAY,
+                description = "Its last day (default: none, or that of --hold-through).")
         private @Nullable LocalDate through;
 
-        @Option(names = "--hold-through", paramLabel = DAY, description = "Hold the credits until they are released or returned. After that day they can only go back.")
+        @Option(
+                names = "--hold-through",
+                paramLabel = DAY,
+                description =
+                        "Hold the credits until they are released or returned. After that day they can only go back.")
         private @Nullable LocalDate heldThrough;
 
-        @Option(names = "--arbiter", paramLabel = ACCOUNT, description = "Who can both release and return what is held. It may be the recipient.")
+        @Option(
+                names = "--arbiter",
+                paramLabel = ACCOUNT,
+                description = "Who can both release and return what is held. It may be the recipient.")
         private @Nullable String arbiter;
 
         ScheduleSheet sheet(Acting acting) throws IOException {
@@ -81,16 +97,21 @@ public final class ScheduleCommands {
             }
             return amount == null
                     ? ScheduleSheet.read(Path.of(written), saved.in(unit))
-                    : ScheduleSheet.ofOne(new Operation.Transfer(acting.wallet().account(written), unit.parse(amount)), unit);
+                    : ScheduleSheet.ofOne(
+                            new Operation.Transfer(acting.wallet().account(written), unit.parse(amount)), unit);
         }
 
         ScheduleDraft draft(long owner, ScheduleSheet sheet, Acting acting) {
             if (arbiter != null && heldThrough == null) {
                 throw new CommandException("--arbiter is for rows that are held, with --hold-through");
             }
-            OptionalLong judge = arbiter == null ? OptionalLong.empty() : OptionalLong.of(acting.wallet().account(arbiter));
-            Optional<Escrow.Terms> hold = Optional.ofNullable(heldThrough).map(day -> new Escrow.Terms(day.toEpochDay(), judge));
-            return new ScheduleDraft(owner, name, Optional.ofNullable(from), Optional.ofNullable(through), sheet.rows(owner, hold));
+            OptionalLong judge = arbiter == null
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(acting.wallet().account(arbiter));
+            Optional<Escrow.Terms> hold =
+                    Optional.ofNullable(heldThrough).map(day -> new Escrow.Terms(day.toEpochDay(), judge));
+            return new ScheduleDraft(
+                    owner, name, Optional.ofNullable(from), Optional.ofNullable(through), sheet.rows(owner, hold));
         }
     }
 
@@ -111,7 +132,10 @@ public final class ScheduleCommands {
         @Option(names = "--part", paramLabel = AMOUNT, description = "Only so much. It needs --of.")
         private @Nullable String part;
 
-        @Option(names = "--of", paramLabel = AMOUNT, description = "What is held so far, so that a repeat moves nothing.")
+        @Option(
+                names = "--of",
+                paramLabel = AMOUNT,
+                description = "What is held so far, so that a repeat moves nothing.")
         private @Nullable String whole;
 
         void payOut(boolean releases) throws IOException {
@@ -123,7 +147,10 @@ public final class ScheduleCommands {
                 long amount = part == null ? escrow.amount() : session.unit().parse(part);
                 var payout = new Escrow.Payout(escrow, releases, amount);
                 if (!payout.isUpTo(party.own()) && !escrow.hasLapsedAt(session.lastReadMillis())) {
-                    throw new CommandException(releases ? "only its payer or its arbiter can release it" : "until its last day is over, only its recipient or its arbiter can return it");
+                    throw new CommandException(
+                            releases
+                                    ? "only its payer or its arbiter can release it"
+                                    : "until its last day is over, only its recipient or its arbiter can return it");
                 }
                 return new Operation.SettleEscrow(party.own(), payout);
             });
@@ -132,30 +159,48 @@ public final class ScheduleCommands {
         private Escrow find(Session session) {
             List<Escrow> found = schedulesOf(party.own(), session).escrows().stream()
                     .filter(escrow -> PaymentName.same(escrow.name(), name)
-                            && (payer == null || escrow.payer() == party.acting().wallet().account(payer))
+                            && (payer == null
+                                    || escrow.payer() == party.acting().wallet().account(payer))
                             && (row == null || escrow.row() + 1 == row))
                     .toList();
-            if (found.size() == 1 && (whole == null || found.getFirst().amount() == session.unit().parse(whole))) {
+            if (found.size() == 1
+                    && (whole == null
+                            || found.getFirst().amount() == session.unit().parse(whole))) {
                 return found.getFirst();
             }
             throw new CommandException("nothing was sent, because as of " + session.asOf()
-                    + (found.isEmpty() ? " nothing is held under that name" : found.size() == 1 ? " another amount is held:" : " several rows are held. Choose one with --payer and --row:")
-                    + found.stream().map(escrow -> "\n  " + ScheduleWords.of(escrow, session.unit())).collect(Collectors.joining()));
+                    + (found.isEmpty()
+                            ? " nothing is held under that name"
+                            : found.size() == 1
+                                    ? " another amount is held:"
+                                    : " several rows are held. Choose one with --payer and --row:")
+                    + found.stream()
+                            .map(escrow -> "\n  " + ScheduleWords.of(escrow, session.unit()))
+                            .collect(Collectors.joining()));
         }
     }
 
-    @Command(name = "add", description = "Propose payments unless that is done, and approve them. If they are then due, send them. It is safe to repeat.")
+    @Command(
+            name = "add",
+            description =
+                    "Propose payments unless that is done, and approve them. If they are then due, send them. It is safe to repeat.")
     void add(
             @Mixin Party party,
             @Mixin Terms terms,
-            @Option(names = "--by", paramLabel = ACCOUNT, description = "The other payer who has proposed just this.") @Nullable String proposer,
-            @Option(names = "--as-well", description = "Approve it for a treasury though rows stand twice or were paid lately.") boolean asWell)
+            @Option(names = "--by", paramLabel = ACCOUNT, description = "The other payer who has proposed just this.")
+                    @Nullable
+                    String proposer,
+            @Option(
+                            names = "--as-well",
+                            description = "Approve it for a treasury though rows stand twice or were paid lately.")
+                    boolean asWell)
             throws IOException {
         Acting acting = party.acting();
         acting.requirePlain("a schedule");
         long own = party.own();
         ScheduleSheet sheet = terms.sheet(acting);
-        ScheduleDraft draft = terms.draft(proposer == null ? own : acting.wallet().account(proposer), sheet, acting);
+        ScheduleDraft draft =
+                terms.draft(proposer == null ? own : acting.wallet().account(proposer), sheet, acting);
         Schedules.Open open;
         boolean isTreasury;
         try (Session session = acting.openForMany()) {
@@ -176,7 +221,9 @@ public final class ScheduleCommands {
                 propose(batches, acting, session);
                 open = schedules.open(batches.getFirst().schedule());
             }
-            acting.home().say("The ledger has " + ScheduleWords.of(open, session.lastReadMillis(), ROWS_SHOWN, session.unit()));
+            acting.home()
+                    .say("The ledger has "
+                            + ScheduleWords.of(open, session.lastReadMillis(), ROWS_SHOWN, session.unit()));
         }
         if (isTreasury && acting.signersAccount() == own && !open.isApproved()) {
             acting.home().say("It waits for the officers, who approve it with 'commons schedule approve'.");
@@ -187,27 +234,44 @@ public final class ScheduleCommands {
 
     private static void requireSameTerms(Optional<Schedules.Open> known, Schedule meant, long own, Session session) {
         // This is read after the schedule, so one that is paid meanwhile is in either.
-        session.read(new Query.OfRun(own, meant.name())).value().filter(run -> !run.id().equals(meant.id()) || run.unpaid().isEmpty()).ifPresent(run -> {
-            throw new CommandException(String.format(Locale.ROOT, "nothing was sent, because a run of that name has paid %,d of its %,d rows, and a name is paid once", run.paidRows(), run.id().rows()));
-        });
+        session.read(new Query.OfRun(own, meant.name()))
+                .value()
+                .filter(run -> !run.id().equals(meant.id()) || run.unpaid().isEmpty())
+                .ifPresent(run -> {
+                    throw new CommandException(String.format(
+                            Locale.ROOT,
+                            "nothing was sent, because a run of that name has paid %,d of its %,d rows, and a name is paid once",
+                            run.paidRows(),
+                            run.id().rows()));
+                });
         if (known.isEmpty() && meant.owner() != own) {
-            throw new CommandException("nothing was sent, because " + AccountName.of(meant.owner()) + " has proposed no schedule of that name to " + AccountName.of(own));
+            throw new CommandException("nothing was sent, because " + AccountName.of(meant.owner())
+                    + " has proposed no schedule of that name to " + AccountName.of(own));
         }
         if (known.isPresent() && !known.get().schedule().equals(meant)) {
-            throw new CommandException("nothing was sent, because the ledger has other rows or days under that name. 'commons schedule cancel' ends "
-                    + ScheduleWords.of(known.get(), session.lastReadMillis(), ROWS_SHOWN, session.unit()));
+            throw new CommandException(
+                    "nothing was sent, because the ledger has other rows or days under that name. 'commons schedule cancel' ends "
+                            + ScheduleWords.of(known.get(), session.lastReadMillis(), ROWS_SHOWN, session.unit()));
         }
     }
 
     private static void propose(List<ScheduledBatch> batches, Acting acting, Session session) throws IOException {
-        for (Sent sent : ScheduleVolley.send(acting, session, batches.stream().<Operation.OfSchedule>map(Operation.ProposeSchedule::new).toList())) {
+        for (Sent sent : ScheduleVolley.send(
+                acting,
+                session,
+                batches.stream()
+                        .<Operation.OfSchedule>map(Operation.ProposeSchedule::new)
+                        .toList())) {
             if (!sent.succeeded() && sent.receipt().outcome().verdict() != Verdict.ALREADY_PAID) {
-                throw new CommandException("nothing was approved. " + Words.of(sent.action(), sent.receipt(), session.unit()));
+                throw new CommandException(
+                        "nothing was approved. " + Words.of(sent.action(), sent.receipt(), session.unit()));
             }
         }
     }
 
-    @Command(name = "approve", description = "Approve a schedule that 'commons schedule list' shows. If it is then due, send it.")
+    @Command(
+            name = "approve",
+            description = "Approve a schedule that 'commons schedule list' shows. If it is then due, send it.")
     void approve(@Mixin Party party, @Parameters(paramLabel = "FINGERPRINT") String fingerprint) throws IOException {
         Schedules.Open open;
         try (Session session = party.acting().open()) {
@@ -215,28 +279,35 @@ public final class ScheduleCommands {
             open = schedules.open(schedules.all().stream()
                     .filter(schedule -> ScheduleWords.fingerprintOf(schedule).equalsIgnoreCase(fingerprint))
                     .findFirst()
-                    .orElseThrow(() -> new CommandException("nothing was sent, because as of " + session.asOf() + " no unpaid schedule has that fingerprint")));
+                    .orElseThrow(() -> new CommandException("nothing was sent, because as of " + session.asOf()
+                            + " no unpaid schedule has that fingerprint")));
         }
         approve(party.acting(), open);
     }
 
     private static void approve(Acting acting, Schedules.Open open) throws IOException {
-        if (!open.isApproved() && acting.perform(open.approval()).filter(Outcome::succeeded).isEmpty()) {
+        if (!open.isApproved()
+                && acting.perform(open.approval()).filter(Outcome::succeeded).isEmpty()) {
             return;
         }
         try (Session session = acting.openForMany()) {
             Schedules.Agenda agenda = schedulesOf(open.account(), session).due().of(open.schedule());
             if (agenda.operations().isEmpty() && agenda.stuck().isEmpty()) {
-                acting.home().say(open.schedule().hasBegunAt(session.lastReadMillis())
-                        ? "Nothing of it is left to send: see the statement."
-                        : "From its first day on, 'commons schedule send' or a mirror with --send-as sends it.");
+                acting.home()
+                        .say(
+                                open.schedule().hasBegunAt(session.lastReadMillis())
+                                        ? "Nothing of it is left to send: see the statement."
+                                        : "From its first day on, 'commons schedule send' or a mirror with --send-as sends it.");
             } else {
                 send(agenda, acting, session);
             }
         }
     }
 
-    @Command(name = "send", description = "Send an account's schedules that are due, return what has lapsed, and clear lapsed schedules away. It is safe to repeat.")
+    @Command(
+            name = "send",
+            description =
+                    "Send an account's schedules that are due, return what has lapsed, and clear lapsed schedules away. It is safe to repeat.")
     void send(@Mixin Party party) throws IOException {
         party.acting().requirePlain("a schedule");
         try (Session session = party.acting().openForMany()) {
@@ -261,22 +332,32 @@ public final class ScheduleCommands {
             }
         }
         if (!failures.isEmpty()) {
-            throw new CommandException(String.join("\n", failures) + "\nWhat is approved stays so. 'commons schedule send' tries again");
+            throw new CommandException(
+                    String.join("\n", failures) + "\nWhat is approved stays so. 'commons schedule send' tries again");
         }
     }
 
-    @Command(name = "cancel", description = "End a schedule, with all its approvals. Any payer can, and one officer is enough. What is paid or held stays so.")
+    @Command(
+            name = "cancel",
+            description =
+                    "End a schedule, with all its approvals. Any payer can, and one officer is enough. What is paid or held stays so.")
     void cancel(
             @Mixin Party party,
             @Parameters(paramLabel = "NAME") String name,
-            @Option(names = "--by", paramLabel = ACCOUNT, description = "The other payer who has proposed it.") @Nullable String proposer)
+            @Option(names = "--by", paramLabel = ACCOUNT, description = "The other payer who has proposed it.")
+                    @Nullable
+                    String proposer)
             throws IOException {
         long owner = proposer == null ? party.own() : party.acting().wallet().account(proposer);
-        party.acting().perform(session -> schedulesOf(party.own(), session)
-                .find(owner, name)
-                .orElseThrow(() -> new CommandException("nothing was sent, because as of " + session.asOf() + " " + AccountName.of(owner)
-                        + " has no unpaid schedule of that name. It may have been paid: see the statement"))
-                .cancellation());
+        party.acting()
+                .perform(session -> schedulesOf(party.own(), session)
+                        .find(owner, name)
+                        .orElseThrow(
+                                () -> new CommandException(
+                                        "nothing was sent, because as of " + session.asOf() + " "
+                                                + AccountName.of(owner)
+                                                + " has no unpaid schedule of that name. It may have been paid: see the statement"))
+                        .cancellation());
     }
 
     @Command(name = "release", description = "As their payer or arbiter, give held credits to their recipient.")
@@ -300,7 +381,13 @@ public final class ScheduleCommands {
             List<Schedule> all = schedules.all();
             online.home().say("Schedules, which anybody can propose: " + all.size());
             for (Schedule schedule : all) {
-                online.home().say("  " + ScheduleWords.of(schedules.open(schedule), session.lastReadMillis(), showsAll ? Schedule.MAX_ROWS : ROWS_SHOWN, session.unit()));
+                online.home()
+                        .say("  "
+                                + ScheduleWords.of(
+                                        schedules.open(schedule),
+                                        session.lastReadMillis(),
+                                        showsAll ? Schedule.MAX_ROWS : ROWS_SHOWN,
+                                        session.unit()));
             }
             List<Escrow> escrows = schedules.escrows();
             online.home().say("Held: " + escrows.size());

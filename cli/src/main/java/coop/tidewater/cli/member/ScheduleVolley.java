@@ -1,20 +1,19 @@
 package coop.tidewater.cli.member;
 
-import java.io.IOException;
-
-import java.util.List;
-import coop.tidewater.client.outbox.OutboxException;
-import java.util.ArrayList;
-import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.ScheduleWords;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.outbox.Outbox;
-import coop.tidewater.cli.user.ScheduleWords;
-import coop.tidewater.cli.options.Acting;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.Unit;
-import coop.tidewater.cli.user.Words;
+import coop.tidewater.client.outbox.OutboxException;
 import coop.tidewater.client.outbox.Sent;
+import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.action.Operation;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Sends many operations on schedules at once, and says what came of each that failed. */
 final class ScheduleVolley implements Outbox.Listening<Operation.OfSchedule> {
@@ -33,7 +32,8 @@ final class ScheduleVolley implements Outbox.Listening<Operation.OfSchedule> {
         session.outbox().schedule(acting.signersAccount(), acting.key().secret(), all, volley);
         session.keepPosition();
         if (volley.answered.size() < all.size()) {
-            throw new CommandException((all.size() - volley.answered.size()) + " of " + all.size() + " actions have no receipt. It is safe to repeat the command");
+            throw new CommandException((all.size() - volley.answered.size()) + " of " + all.size()
+                    + " actions have no receipt. It is safe to repeat the command");
         }
         return volley.answered;
     }
@@ -42,8 +42,13 @@ final class ScheduleVolley implements Outbox.Listening<Operation.OfSchedule> {
     public void applied(Sent sent) {
         answered.add(sent);
         if (sent.action().operation() instanceof Operation.SendSchedule send) {
-            sent.receipt().outcome().skipped().forEach((place, why) -> acting.home()
-                    .warn("left out, because " + why.reason() + ": " + AccountName.of(send.part().schedule().owner()) + " " + Words.of(send.part().payment(place), unit)));
+            sent.receipt()
+                    .outcome()
+                    .skipped()
+                    .forEach((place, why) -> acting.home()
+                            .warn("left out, because " + why.reason() + ": "
+                                    + AccountName.of(send.part().schedule().owner()) + " "
+                                    + Words.of(send.part().payment(place), unit)));
         }
     }
 

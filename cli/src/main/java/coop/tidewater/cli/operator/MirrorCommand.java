@@ -76,9 +76,15 @@ public final class MirrorCommand implements Task {
                     "Store posts' texts in PostgreSQL, whose log can keep them after an erasure, or clear them (default: only if it has some). SQLite always has them.")
     private @Nullable Boolean wantsTexts;
 
-    // Pays wages and collects rents on their day while nobody is there. It is off because the mirror then holds a key that
-    // signs. Turn it on with a treasury's own key, which can pay only what officers have approved. Journal v4-schedules.
-    @Option(names = "--send-as", paramLabel = "KEY", description = "With this key, send the mirrored accounts' schedules that are due, and collect the rents to its own account.")
+    // Pays wages and collects rents on their day while nobody is there. It is off because the mirror then holds a key
+    // that
+    // signs. Turn it on with a treasury's own key, which can pay only what officers have approved. Journal
+    // v4-schedules.
+    @Option(
+            names = "--send-as",
+            paramLabel = "KEY",
+            description =
+                    "With this key, send the mirrored accounts' schedules that are due, and collect the rents to its own account.")
     private @Nullable String sender;
 
     @Option(names = "--once", description = "Catch up, and exit.")
@@ -143,7 +149,8 @@ public final class MirrorCommand implements Task {
             if (isOnce) {
                 session.card(0); // Fails if the nodes prove only old answers.
             }
-            var setup = new Mirror.Setup(session.client(), scope, database, Optional.ofNullable(wantsTexts), notifier, this::note);
+            var setup = new Mirror.Setup(
+                    session.client(), scope, database, Optional.ofNullable(wantsTexts), notifier, this::note);
             var mirror = new Mirror(setup, forgetsWebhooks);
             Optional<Wallet.Key> sendersKey = Optional.ofNullable(sender).map(wallet::key);
             mirror.absentWebhooks()
@@ -152,12 +159,16 @@ public final class MirrorCommand implements Task {
             if (isOnce) {
                 if (sendersKey.isPresent()) {
                     mirror.catchUp();
-                    new DueReport(home, session, this::note).senderFor(setup, sendersKey.get()).sendDue();
+                    new DueReport(home, session, this::note)
+                            .senderFor(setup, sendersKey.get())
+                            .sendDue();
                 }
                 home.say(database + " has " + scope + " as of position " + mirror.catchUp() + ".");
             } else {
                 home.say("Mirroring " + scope + " to " + database + ". Ctrl-C stops it; the same command resumes it.");
-                Optional<Thread> sending = sendersKey.map(key -> new DueReport(home, session, this::note).senderFor(setup, key).start());
+                Optional<Thread> sending = sendersKey.map(key -> new DueReport(home, session, this::note)
+                        .senderFor(setup, key)
+                        .start());
                 try {
                     mirror.follow();
                 } finally {

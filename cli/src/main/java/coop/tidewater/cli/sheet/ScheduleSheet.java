@@ -1,74 +1,86 @@
 package coop.tidewater.cli.sheet;
 
-import java.io.IOException;
-
-import java.util.List;
-import java.util.OptionalLong;
-import coop.tidewater.cli.user.Session;
-import java.nio.file.Path;
-import coop.tidewater.protocol.Unit;
-import coop.tidewater.protocol.schedule.Schedule;
-import coop.tidewater.cli.user.CommandException;
-import java.util.ArrayList;
-import coop.tidewater.protocol.schedule.Escrow;
-import coop.tidewater.protocol.action.Operation;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import coop.tidewater.client.ScheduleDraft;
 import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Session;
+import coop.tidewater.client.ScheduleDraft;
+import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.schedule.Escrow;
+import coop.tidewater.protocol.schedule.Schedule;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** A sheet of payments whose rows may also say who pays them, and whether they are held. */
 public record ScheduleSheet(Path file, Unit unit, List<Line> lines) {
-    static final Column PAID_BY = Column.optional(List.of("paid by", "paidby"), List.of("payer", "from", "fromaccount", "payeraccount"));
-    private static final Column HELD = Column.optional(List.of("held", "hold"), List.of("escrow", "helduntil", "heldthrough", "holduntil"));
+    private static final Column PAID_BY =
+            Column.optional(Sheet.PAID_BY.headings(), List.of("payer", "from", "fromaccount", "payeraccount"));
+    private static final Column HELD =
+            Column.optional(Sheet.HELD.headings(), List.of("hold", "escrow", "helduntil", "heldthrough", "holduntil"));
 
     /** Either is empty if its cell is. */
     public record Line(long number, Operation.Transfer payment, OptionalLong payer, Optional<Boolean> isHeld) {}
 
     public static ScheduleSheet read(Path file, Dialect dialect) throws IOException {
         var lines = new ArrayList<Line>();
-        new SheetReader(file, Sheet.kindOfPayments(dialect, PAID_BY, HELD), dialect, "nothing was sent").forEachRow(row -> {
-            require(lines.size() < Schedule.MAX_ROWS, "a schedule has at most 65,536 rows");
-            lines.add(new Line(
-                    row.line(),
-                    Sheet.paymentIn(row),
-                    row.text(PAID_BY).isEmpty() ? OptionalLong.empty() : OptionalLong.of(row.account(PAID_BY)),
-                    row.text(HELD).isEmpty() ? Optional.empty() : Optional.of(row.isYes(HELD))));
-        });
+        new SheetReader(file, Sheet.kindOfPayments(dialect, PAID_BY, HELD), dialect, "nothing was sent")
+                .forEachRow(row -> {
+                    require(lines.size() < Schedule.MAX_ROWS, "a schedule has at most 65,536 rows");
+                    lines.add(new Line(
+                            row.line(),
+                            Sheet.paymentIn(row),
+                            row.text(PAID_BY).isEmpty() ? OptionalLong.empty() : OptionalLong.of(row.account(PAID_BY)),
+                            row.text(HELD).isEmpty() ? Optional.empty() : Optional.of(row.isYes(HELD))));
+                });
         if (lines.isEmpty()) {
             throw new CommandException(file + " has no rows");
         }
         // A merged cell, or one that was not filled down, must not fall to whoever proposes it.
         if (lines.stream().anyMatch(line -> line.payer.isPresent())) {
             lines.stream().filter(line -> line.payer.isEmpty()).findFirst().ifPresent(line -> {
-                throw new CommandException("nothing was sent, because line " + line.number + " of " + file + " does not say who pays it, and others do");
+                throw new CommandException("nothing was sent, because line " + line.number + " of " + file
+                        + " does not say who pays it, and others do");
             });
         }
         return new ScheduleSheet(file, dialect.unit(), lines);
     }
 
     public static ScheduleSheet ofOne(Operation.Transfer payment, Unit unit) {
-        return new ScheduleSheet(Path.of("the command"), unit, List.of(new Line(1, payment, OptionalLong.empty(), Optional.empty())));
+        return new ScheduleSheet(
+                Path.of("the command"), unit, List.of(new Line(1, payment, OptionalLong.empty(), Optional.empty())));
     }
 
     /** @param hold for the rows that say yes or, if none says either, for all */
     public List<ScheduleDraft.Row> rows(long owner, Optional<Escrow.Terms> hold) {
         boolean saysWhich = lines.stream().anyMatch(line -> line.isHeld.isPresent());
         if (saysWhich && hold.isPresent() != lines.stream().anyMatch(line -> line.isHeld.orElse(false))) {
-            throw new CommandException(hold.isPresent() ? "no row of " + file + " is held, so leave --hold-through out" : "say how long rows are held, with --hold-through");
+            throw new CommandException(
+                    hold.isPresent()
+                            ? "no row of " + file + " is held, so leave --hold-through out"
+                            : "say how long rows are held, with --hold-through");
         }
         return lines.stream()
-                .map(line -> new ScheduleDraft.Row(line.payer.orElse(owner), line.payment, hold.filter(_ -> line.isHeld.orElse(!saysWhich))))
+                .map(line -> new ScheduleDraft.Row(
+                        line.payer.orElse(owner), line.payment, hold.filter(_ -> line.isHeld.orElse(!saysWhich))))
                 .toList();
     }
 
     /** Of what that payer pays outright, if anything. */
     public Optional<RunReview> review(Session session, ScheduleDraft draft, long payer) {
         List<Sheet.Row> own = IntStream.range(0, lines.size())
-                .filter(place -> draft.rows().get(place).payer() == payer && draft.rows().get(place).hold().isEmpty())
+                .filter(place -> draft.rows().get(place).payer() == payer
+                        && draft.rows().get(place).hold().isEmpty())
                 .mapToObj(place -> new Sheet.Row(lines.get(place).number, lines.get(place).payment))
                 .toList();
         var sheet = new Sheet(file, unit, own);
-        return own.isEmpty() ? Optional.empty() : Optional.of(new RunReview(session, payer, sheet, sheet.asRun(draft.name())));
+        return own.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new RunReview(session, payer, sheet, sheet.asRun(draft.name())));
     }
 }

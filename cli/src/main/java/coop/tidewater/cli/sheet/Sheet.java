@@ -1,7 +1,5 @@
 package coop.tidewater.cli.sheet;
 
-import java.util.stream.Stream;
-
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.cli.user.CommandException;
@@ -21,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** A CSV file or a workbook in which each row asks for one operation. */
 public record Sheet(Path file, Unit unit, List<Row> rows) {
@@ -37,6 +36,8 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
                     "paymentreference",
                     "paymentref"),
             List.of("memo", "purpose", "invoice", "invoiceno", "invoicenumber", "invoiceref", "invoicereference"));
+    static final Column PAID_BY = Column.optional(List.of("paid by", "paidby"), List.of());
+    static final Column HELD = Column.optional(List.of("held"), List.of());
     private static final Column CODE = Column.ofLines("code");
 
     record Row(long line, Operation operation) {}
@@ -47,14 +48,18 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
     }
 
     public static Sheet ofPayments(Path file, Dialect dialect) throws IOException {
-        return read(file, dialect, kindOfPayments(dialect, Column.optional(ScheduleSheet.PAID_BY.headings(), List.of())), row -> {
-            require(!SheetRow.ACCOUNT.matcher(row.text(ScheduleSheet.PAID_BY)).matches(), "it names its payer, so it is a schedule's row, and no pay run's");
+        return read(file, dialect, kindOfPayments(dialect, PAID_BY, HELD), row -> {
+            require(
+                    !SheetRow.ACCOUNT.matcher(row.value(PAID_BY)).matches()
+                            && !row.value(HELD).matches("(?i)yes|y|true|1"),
+                    "it names its payer or is held, so it is for 'commons schedule add'");
             return paymentIn(row);
         });
     }
 
     static SheetKind kindOfPayments(Dialect dialect, Column... more) {
-        return SheetKind.of(Stream.concat(Stream.of(ACCOUNT, CREDITS.in(dialect.unit()), REFERENCE), Stream.of(more)).toArray(Column[]::new))
+        return SheetKind.of(Stream.concat(Stream.of(ACCOUNT, CREDITS.in(dialect.unit()), REFERENCE), Stream.of(more))
+                        .toArray(Column[]::new))
                 .knownBy(ACCOUNT, SheetRow.ACCOUNT)
                 .summing(CREDITS);
     }

@@ -112,7 +112,7 @@ public final class SheetRow {
     }
 
     /** For a cell whose value counts, whatever format shows it. */
-    private String value(Column column) {
+    String value(Column column) {
         int place = placeOf(column);
         if (grid instanceof XlsxGrid worksheet && worksheet.joinsTheRowAbove(line, place)) {
             throw new IllegalArgumentException(

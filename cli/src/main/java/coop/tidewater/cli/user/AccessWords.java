@@ -1,7 +1,5 @@
 package coop.tidewater.cli.user;
 
-import coop.tidewater.protocol.schedule.Escrow;
-
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.access.Access;
@@ -16,6 +14,7 @@ import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.RentChange;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.poll.Bylaws;
+import coop.tidewater.protocol.schedule.Escrow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,7 +135,7 @@ public final class AccessWords {
             case Motion.PayDebt pay -> ClaimWords.of(pay.debt(), pay.paid(), pay.amount(), unit);
             case Motion.OfClaim(ClaimChange change) -> ClaimWords.of(change, unit);
             case Motion.OfRent(RentChange change) -> RentWords.of(change, unit);
-case Motion.OfEscrow(Escrow.Payout payout) -> ScheduleWords.of(payout, unit);
+            case Motion.OfEscrow(Escrow.Payout payout) -> ScheduleWords.of(payout, unit);
             case Motion.OfBylaws(Optional<Bylaws> bylaws) -> PollWords.of(bylaws);
             case Motion.Lapse _ -> "let its invitation lapse";
             case Motion.Halt _ -> "halt the account";

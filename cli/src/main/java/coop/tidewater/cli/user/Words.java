@@ -103,7 +103,8 @@ public final class Words {
             case Action action -> of(action.operation(), unit);
             case Payment payment ->
                 "%s %s to %s%s, as row %d of the run \"%s\""
-                        .formatted(payment.isHeld() ? "holds in escrow" : "pays",
+                        .formatted(
+                                payment.isHeld() ? "holds in escrow" : "pays",
                                 unit.format(payment.amount()),
                                 AccountName.of(payment.recipient()),
                                 payment.reference().isEmpty() ? "" : " for \"" + harmless(payment.reference()) + "\"",

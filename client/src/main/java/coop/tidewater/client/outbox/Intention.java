@@ -239,7 +239,8 @@ public record Intention(
                     Motion.Pay _,
                     Motion.PayDebt _,
                     Motion.OfClaim _,
-                    Motion.OfRent _, Motion.OfEscrow _,
+                    Motion.OfRent _,
+                    Motion.OfEscrow _,
                     Motion.OfBylaws _ -> false;
             case Motion.Grant(Mandate granted) ->
                 access.mandate(granted.name())

@@ -189,7 +189,8 @@ public final class Outbox {
      * Makes any number of monthly payments, hundreds at a time. The ledger makes each once, so the folder keeps none of them, and after
      * any failure it is safe to read what is due and call this again. It stops early if no node answers.
      */
-    public void collect(long account, SigningKey key, List<Operation.Collect> all, Listening<Operation.Collect> listener)
+    public void collect(
+            long account, SigningKey key, List<Operation.Collect> all, Listening<Operation.Collect> listener)
             throws IOException {
         // A payer who has enough for one month pays the older.
         new Volley<>(client, memberFor(account, key, all.size()), listener)
@@ -203,7 +204,9 @@ public final class Outbox {
     }
 
     /** The same for a schedule's proposal, or for what is due of any. The ledger pays each batch and each payout once. */
-    public void schedule(long account, SigningKey key, List<Operation.OfSchedule> all, Listening<Operation.OfSchedule> listener) throws IOException {
+    public void schedule(
+            long account, SigningKey key, List<Operation.OfSchedule> all, Listening<Operation.OfSchedule> listener)
+            throws IOException {
         new Volley<>(client, memberFor(account, key, all.size()), listener).send(all, _ -> 0);
     }
 

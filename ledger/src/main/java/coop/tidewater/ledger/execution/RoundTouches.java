@@ -1,13 +1,12 @@
 package coop.tidewater.ledger.execution;
 
-import coop.tidewater.protocol.schedule.ScheduledBatch;
-
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.rules.Touches.Touch;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
 import coop.tidewater.ledger.rules.quotas.TouchRation.Claim;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.schedule.ScheduledBatch;
 import coop.tidewater.protocol.state.Account;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,7 +32,8 @@ public record RoundTouches(List<Claim> claims, BitSet deferred) {
     private static List<Touch> leastOfABatch(Action action) {
         return switch (action.operation()) {
             case Operation.PayBatch batch -> Touches.leastOf(action.signer(), batch);
-            case Operation.SendSchedule(ScheduledBatch part) -> Touches.leastOf(part.schedule().owner(), part.batch());
+            case Operation.SendSchedule(ScheduledBatch part) ->
+                Touches.leastOf(part.schedule().owner(), part.batch());
             default -> List.of();
         };
     }

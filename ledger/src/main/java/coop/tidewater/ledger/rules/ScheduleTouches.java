@@ -1,25 +1,28 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.ledger.rules.Touches.Touch;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.schedule.Escrow;
-import java.util.List;
-import coop.tidewater.protocol.tree.Sorts;
-import java.util.stream.IntStream;
 import coop.tidewater.protocol.schedule.Schedule;
 import coop.tidewater.protocol.schedule.ScheduledBatch;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-
-import coop.tidewater.ledger.rules.Touches.Touch;
 
 /** The {@link Touches} of schedules and held credits. */
 record ScheduleTouches(Touches others) {
     Stream<Touch> of(Operation.OfSchedule operation) {
         return switch (operation) {
             case Operation.ProposeSchedule(ScheduledBatch part) ->
-                Stream.concat(ofTerms(part.schedule()), ofRows(part.schedule(), part.batch().index()));
+                Stream.concat(
+                        ofTerms(part.schedule()),
+                        ofRows(part.schedule(), part.batch().index()));
             case Operation.ApproveSchedule asked -> ofTerms(asked.schedule());
             case Operation.CancelSchedule(long _, Schedule schedule) ->
-                Stream.concat(ofTerms(schedule), IntStream.range(0, schedule.run().batches()).boxed().flatMap(batch -> ofRows(schedule, batch)));
+                Stream.concat(
+                        ofTerms(schedule),
+                        IntStream.range(0, schedule.run().batches()).boxed().flatMap(batch -> ofRows(schedule, batch)));
             case Operation.SendSchedule(ScheduledBatch part) ->
                 Stream.of(
                                 ofTerms(part.schedule()),
@@ -34,7 +37,9 @@ record ScheduleTouches(Touches others) {
     private Stream<Touch> ofTerms(Schedule schedule) {
         return schedule.payers().stream()
                 .flatMap(payer -> Stream.concat(
-                        Stream.of(Touches.from(Sorts.SCHEDULES, payer, schedule::key, 0), Touches.ofRun(payer, schedule.name())),
+                        Stream.of(
+                                Touches.from(Sorts.SCHEDULES, payer, schedule::key, 0),
+                                Touches.ofRun(payer, schedule.name())),
                         others.ofPending(payer)));
     }
 
@@ -42,7 +47,11 @@ record ScheduleTouches(Touches others) {
     private static Stream<Touch> ofRows(Schedule schedule, int batch) {
         return schedule.payers().stream()
                 .flatMap(payer -> IntStream.range(0, ScheduledBatch.MAX_PIECES)
-                        .mapToObj(piece -> Touches.from(Sorts.SCHEDULED_ROWS, payer, () -> ScheduledBatch.keyOf(schedule.key(), batch, piece), 0)));
+                        .mapToObj(piece -> Touches.from(
+                                Sorts.SCHEDULED_ROWS,
+                                payer,
+                                () -> ScheduledBatch.keyOf(schedule.key(), batch, piece),
+                                0)));
     }
 
     private Stream<Touch> ofShare(ScheduledBatch part, long payer) {
@@ -55,6 +64,7 @@ record ScheduleTouches(Touches others) {
 
     private Stream<Touch> ofEscrow(Escrow escrow) {
         return escrow.parties().stream()
-                .flatMap(party -> Stream.concat(Stream.of(Touches.from(Sorts.ESCROWS, party, escrow::key, 0)), others.ofPending(party)));
+                .flatMap(party -> Stream.concat(
+                        Stream.of(Touches.from(Sorts.ESCROWS, party, escrow::key, 0)), others.ofPending(party)));
     }
 }

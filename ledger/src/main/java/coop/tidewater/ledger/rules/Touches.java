@@ -85,7 +85,8 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                 all(ofPaying(treasury, invoice).stream(), ofChecked(treasury, invoice));
             case Operation.PayBatch batch ->
                 ofBatch(signer, batch.run().name(), batch.rows()).toList();
-            case Operation.OfSchedule asked -> new ScheduleTouches(this).of(asked).toList();
+            case Operation.OfSchedule asked ->
+                new ScheduleTouches(this).of(asked).toList();
             case Operation.Collect rent ->
                 all(
                         ofRents(rent.payer(), List.of(new Operation.Transfer(rent.recipient(), rent.amount()))),
@@ -331,7 +332,8 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                     Motion.Pay _,
                     Motion.PayDebt _,
                     Motion.OfClaim _,
-                    Motion.OfRent _, Motion.OfEscrow _,
+                    Motion.OfRent _,
+                    Motion.OfEscrow _,
                     Motion.OfBylaws _ -> ofPending(ward);
             case Motion.Grant(Mandate.Monthly rent) ->
                 Stream.concat(

@@ -16,6 +16,8 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Excerpt;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.schedule.Schedule;
+import coop.tidewater.protocol.schedule.ScheduledBatch;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.protocol.state.Salt;
@@ -158,6 +160,7 @@ final class RandomValues {
                 new PaymentRun("run", Collections.nCopies(random.nextInt(1, 600), (Operation.Transfer)
                                 of(Operation.Transfer.class)))
                         .batch(0);
+            case "ScheduledBatch" -> scheduledBatch(depth);
             case "StateSummary" ->
                 Specimens.LEDGER.read(new Query.OfGovernance()).proof().summary();
             case "CompactEvent" ->
@@ -166,6 +169,16 @@ final class RandomValues {
                 oneOf(Specimens.QUERIES.stream().filter(type::isInstance).toList());
             default -> ofOwnClass(type, depth);
         };
+    }
+
+    private ScheduledBatch scheduledBatch(int depth) throws Unfit {
+        var terms = (Schedule) of(Schedule.class, depth);
+        var run = new PaymentRun(
+                terms.name(),
+                Collections.nCopies(terms.run().rows(), new Operation.Transfer(5, 1 + number(), oneOf(TEXTS))));
+        return new ScheduledBatch(
+                new Schedule(terms.owner(), run.id(), terms.firstDay(), terms.lastDay(), terms.secret(), terms.legs()),
+                run.batch(0));
     }
 
     private Object ofOwnClass(Class<?> type, int depth) throws Unfit {

@@ -1,7 +1,5 @@
 package coop.tidewater.protocol.access;
 
-import coop.tidewater.protocol.schedule.Escrow;
-
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.Debt;
@@ -9,6 +7,7 @@ import coop.tidewater.protocol.claim.RentChange;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.poll.Bylaws;
+import coop.tidewater.protocol.schedule.Escrow;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -31,7 +30,7 @@ public sealed interface Motion {
                 || motion instanceof PayDebt
                 || motion instanceof OfClaim
                 || motion instanceof OfRent
-|| motion instanceof OfEscrow
+                || motion instanceof OfEscrow
                 || motion instanceof OfBylaws;
     }
 
@@ -75,7 +74,7 @@ public sealed interface Motion {
             case 11 -> new Lapse(OptionalLong.of(in.varint()));
             case 12 -> new PayDebt(Debt.decode(in), in.varint(), in.varint());
             case 13 -> new OfRent(RentChange.decode(in));
-case 14 -> new OfEscrow(Escrow.Payout.decode(in));
+            case 14 -> new OfEscrow(Escrow.Payout.decode(in));
             case 20 -> new Withdraw(Optional.of(Hash.decode(in)));
             default -> throw new MalformedException("there is no motion of kind " + kind);
         };

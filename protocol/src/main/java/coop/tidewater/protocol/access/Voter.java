@@ -121,8 +121,12 @@ public record Voter(Electorate electorate, long signer, PublicKey key) {
             case Motion.Grant(Mandate mandate) -> checkGrant(ward, access, mandate);
             case Motion.Cancel(String name) -> access.mandate(name).isPresent() ? Verdict.DONE : Verdict.NO_MANDATE;
             case Motion.Revoke(PublicKey revoked) -> fitIf(access.canDoWithout(revoked));
-            case Motion.Pay _, Motion.PayDebt _, Motion.OfClaim _, Motion.OfRent _, Motion.OfEscrow _, Motion.OfBylaws _ ->
-                access.board().areOfficers() ? Verdict.DONE : Verdict.NO_VOTE;
+            case Motion.Pay _,
+                    Motion.PayDebt _,
+                    Motion.OfClaim _,
+                    Motion.OfRent _,
+                    Motion.OfEscrow _,
+                    Motion.OfBylaws _ -> access.board().areOfficers() ? Verdict.DONE : Verdict.NO_VOTE;
             case Motion.Lapse _ -> Verdict.UNFIT_CHANGE;
             case Motion.KeepOnly _, Motion.Halt _, Motion.Withdraw _ -> Verdict.DONE;
         };

@@ -18,7 +18,12 @@ import java.util.Optional;
  * <p>It inherits most records from interfaces, which only give each family a file. So they are written {@code Operation.Join}.
  */
 public sealed interface Operation
-        extends PaymentOperations, AccountOperations, SpaceOperations, PollOperations, FederationOperations, ScheduleOperations
+        extends PaymentOperations,
+                AccountOperations,
+                SpaceOperations,
+                PollOperations,
+                FederationOperations,
+                ScheduleOperations
         permits Operation.Transfer,
                 PaymentOperations.PayDebt,
                 PaymentOperations.PayRequest,
@@ -33,7 +38,7 @@ public sealed interface Operation
                 AccountOperations.DismissSteward,
                 AccountOperations.SetFrozen,
                 Operation.WithRows,
-Operation.OfSchedule,
+                Operation.OfSchedule,
                 PollOperations.AdoptBylaws,
                 Operation.OfAccess,
                 Operation.WithNewKey,
@@ -76,7 +81,8 @@ Operation.OfSchedule,
         Payment payment(long signer, int place);
     }
 
-    sealed interface OfSchedule extends Operation permits ProposeSchedule, ApproveSchedule, CancelSchedule, SendSchedule, SettleEscrow {}
+    sealed interface OfSchedule extends Operation
+            permits ProposeSchedule, ApproveSchedule, CancelSchedule, SendSchedule, SettleEscrow {}
 
     /** A change to who may act for an account, or to what it has agreed to pay. */
     sealed interface OfAccess extends Operation permits BringsKey, Vote {
@@ -209,7 +215,11 @@ Operation.OfSchedule,
                 PayFrom.KIND,
                 ChangeClaim.KIND,
                 ChangeRent.KIND,
-ProposeSchedule.KIND, ApproveSchedule.KIND, CancelSchedule.KIND, SendSchedule.KIND, SettleEscrow.KIND,
+                ProposeSchedule.KIND,
+                ApproveSchedule.KIND,
+                CancelSchedule.KIND,
+                SendSchedule.KIND,
+                SettleEscrow.KIND,
                 Depart.KIND,
                 DrawRoll.KIND,
                 OpenPoll.KIND,

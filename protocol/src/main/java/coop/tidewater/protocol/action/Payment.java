@@ -76,9 +76,11 @@ public record Payment(long payer, String run, int row, long recipient, long amou
     @Override
     public Optional<Operation.Credit> credit() {
         String shown = reference.isEmpty() ? run : reference;
-        return Optional.of(isHeld
-                ? new Operation.Credit(payer, recipient, amount, shown + " (held)", Operation.Credit.Route.INTO_ESCROW)
-                : new Operation.Credit(payer, recipient, amount, shown));
+        return Optional.of(
+                isHeld
+                        ? new Operation.Credit(
+                                payer, recipient, amount, shown + " (held)", Operation.Credit.Route.INTO_ESCROW)
+                        : new Operation.Credit(payer, recipient, amount, shown));
     }
 
     @Override

@@ -118,7 +118,9 @@ public enum Verdict {
     LAPSED(113, "its last day is over"),
     NOT_APPROVED(114, "not every payer has approved the schedule"),
     NO_SUCH_ESCROW(115, "that is not held, or a part of it has been paid out meanwhile"),
-ROW_REFUSED(116, "a row names a debt or a request that cannot be paid so, or is paid already, so none of the rows was paid");
+    ROW_REFUSED(
+            116,
+            "a row names a debt or a request that cannot be paid so, or is paid already, so none of the rows was paid");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

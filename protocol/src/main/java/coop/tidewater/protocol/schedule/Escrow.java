@@ -1,19 +1,20 @@
 package coop.tidewater.protocol.schedule;
 
-import coop.tidewater.protocol.action.Payment;
-import coop.tidewater.protocol.wire.Codec;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.wire.Encoder;
-import java.util.List;
-import coop.tidewater.protocol.wire.Max;
-import coop.tidewater.protocol.state.Numbering;
-import java.util.stream.LongStream;
-import java.util.Optional;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.protocol.claim.Claim;
-import java.util.OptionalLong;
 import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Payment;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.state.Numbering;
+import coop.tidewater.protocol.wire.Codec;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.Max;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /**
  * What is still held of one row. It is in nobody's balance. Its payer can only release it, its recipient only return it, and its arbiter do either.
@@ -32,9 +33,12 @@ public record Escrow(
     private static final Codec<Escrow> CODEC = Codec.of(Escrow.class);
 
     /** @param lastDay after it, anybody can return what is left, and nobody release it */
-    public record Terms(@Max(Claim.LAST_DAY) long lastDay, @Max(Numbering.LIMIT - 1) OptionalLong arbiter) {
+    public record Terms(
+            @Max(Claim.LAST_DAY) long lastDay,
+            @Max(Numbering.LIMIT - 1) OptionalLong arbiter) {
         public Terms {
             require(lastDay >= 0 && lastDay <= Claim.LAST_DAY, "a row is held through a day from 1970 to 9999");
+            arbiter.ifPresent(Schedule::requireAccount);
         }
     }
 
@@ -48,7 +52,8 @@ public record Escrow(
 
         /** Whether that account may decide so, up to the last day. */
         public boolean isUpTo(long account) {
-            return account == (releases ? escrow.payer : escrow.recipient) || escrow.terms.arbiter.equals(OptionalLong.of(account));
+            return account == (releases ? escrow.payer : escrow.recipient)
+                    || escrow.terms.arbiter.equals(OptionalLong.of(account));
         }
 
         public Optional<Escrow> rest() {
@@ -65,16 +70,20 @@ public record Escrow(
                     Operation.Credit.Route.OUT_OF_ESCROW);
         }
 
-    public static Payout decode(Decoder in) {
-        return CODEC.decode(in);
-    }
+        public static Payout decode(Decoder in) {
+            return CODEC.decode(in);
+        }
 
-    public void encode(Encoder out) {
-        CODEC.encode(this, out);
-    }
+        public void encode(Encoder out) {
+            CODEC.encode(this, out);
+        }
     }
 
     public Escrow {
+        LongStream.of(payer, recipient).forEach(Schedule::requireAccount);
+        Schedule.requireName(name);
+        Payment.checkedReference(reference);
+        require(row >= 0 && row < Schedule.SHORT_ROWS && secret >= 0, "only a short list holds a row");
         require(amount > 0 && payer != recipient, "a row is held for another account than its payer's");
     }
 
@@ -84,7 +93,10 @@ public record Escrow(
 
     /** Each has it in its tree. */
     public List<Long> parties() {
-        return LongStream.concat(LongStream.of(payer, recipient), terms.arbiter.stream()).distinct().boxed().toList();
+        return LongStream.concat(LongStream.of(payer, recipient), terms.arbiter.stream())
+                .distinct()
+                .boxed()
+                .toList();
     }
 
     public boolean hasLapsedAt(long timeMillis) {

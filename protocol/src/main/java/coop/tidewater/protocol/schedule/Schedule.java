@@ -1,20 +1,21 @@
 package coop.tidewater.protocol.schedule;
 
-import coop.tidewater.protocol.wire.Codec;
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.crypto.Hash;
-import java.util.List;
-import coop.tidewater.protocol.wire.Max;
-import coop.tidewater.protocol.access.Mandate;
-import coop.tidewater.protocol.state.Numbering;
-import coop.tidewater.protocol.action.RunId;
-import coop.tidewater.protocol.access.Access;
-import java.util.Optional;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.protocol.claim.Claim;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.state.Numbering;
+import coop.tidewater.protocol.wire.Codec;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.Max;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * A pay run with days, and perhaps with several payers and held rows. Each payer approves it by its {@link #id}, and then anybody can send it.
@@ -24,7 +25,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  * @param secret so that no verdict confirms a stranger's guess at its rows
  * @param legs one for each row of a short list. A long one has none: its owner pays every row, and none is held
  */
-public record Schedule(long owner, RunId run, @Max(Claim.LAST_DAY) long firstDay, @Max(Claim.LAST_DAY) long lastDay, long secret, @Max(Schedule.SHORT_ROWS) List<Leg> legs) {
+public record Schedule(
+        long owner,
+        RunId run,
+        @Max(Claim.LAST_DAY) long firstDay,
+        @Max(Claim.LAST_DAY) long lastDay,
+        long secret,
+        @Max(Schedule.SHORT_ROWS) List<Leg> legs) {
     /** So many rows apply wholly or not at all. */
     public static final int SHORT_ROWS = 64;
 
@@ -40,17 +47,40 @@ public record Schedule(long owner, RunId run, @Max(Claim.LAST_DAY) long firstDay
     private static final Codec<Schedule> CODEC = Codec.of(Schedule.class);
 
     /** Who pays a row, and whether it is held. */
-    public record Leg(@Max(Numbering.LIMIT - 1) long payer, Optional<Escrow.Terms> hold) {}
+    public record Leg(@Max(Numbering.LIMIT - 1) long payer, Optional<Escrow.Terms> hold) {
+        public Leg {
+            requireAccount(payer);
+        }
+    }
 
     public Schedule {
-        require(run.name().getBytes(UTF_8).length <= MAX_NAME_BYTES, "a schedule's name has at most 80 bytes");
+        requireName(run.name());
+        requireAccount(owner);
         require(run.rows() <= MAX_ROWS, "a schedule has at most 65,536 rows");
-        require(owner >= 0 && owner < Numbering.LIMIT && secret >= 0, "a schedule's owner is an account");
-        require(firstDay >= 0 && firstDay <= lastDay && lastDay <= Claim.LAST_DAY, "a schedule's days are in order, and from 1970 to 9999");
-        require(legs.size() == (run.rows() <= SHORT_ROWS ? run.rows() : 0), "only a schedule of up to 64 rows names their payers, and holds any");
-        require(legs.isEmpty() || legs.stream().anyMatch(leg -> leg.payer == owner), "whoever proposes a schedule pays one of its rows");
+        require(secret >= 0, "a secret is not negative");
+        require(
+                firstDay >= 0 && firstDay <= lastDay && lastDay <= Claim.LAST_DAY,
+                "a schedule's days are in order, and from 1970 to 9999");
+        require(
+                legs.size() == (run.rows() <= SHORT_ROWS ? run.rows() : 0),
+                "only a schedule of up to 64 rows names their payers, and holds any");
+        require(
+                legs.isEmpty() || legs.stream().anyMatch(leg -> leg.payer == owner),
+                "whoever proposes a schedule pays one of its rows");
         require(legs.stream().map(Leg::payer).distinct().count() <= MAX_PAYERS, "a schedule has at most 16 payers");
-        require(legs.stream().flatMap(leg -> leg.hold.stream()).allMatch(hold -> hold.lastDay() >= lastDay), "a row is held at least through its schedule's last day");
+        require(
+                legs.stream().flatMap(leg -> leg.hold.stream()).allMatch(hold -> hold.lastDay() >= lastDay),
+                "a row is held at least through its schedule's last day");
+    }
+
+    static void requireName(String name) {
+        require(
+                !name.isEmpty() && name.getBytes(UTF_8).length <= MAX_NAME_BYTES,
+                "a schedule's name has 1 to 80 bytes");
+    }
+
+    static void requireAccount(long number) {
+        require(number >= 0 && number < Numbering.LIMIT, "no account has such a number");
     }
 
     /** What its payers approve, and bind its name to. No batch leads to that root, so no plain run can be paid under it. */

@@ -1,17 +1,18 @@
 package coop.tidewater.protocol.schedule;
 
-import java.util.ArrayList;
-import coop.tidewater.protocol.action.Payment;
-import coop.tidewater.protocol.wire.Encoder;
-import coop.tidewater.protocol.action.Operation;
-import java.util.List;
-import coop.tidewater.protocol.wire.Decoder;
-import coop.tidewater.protocol.state.Numbering;
-import java.util.Arrays;
-import coop.tidewater.protocol.tree.TreePage;
-import java.util.stream.IntStream;
-import coop.tidewater.protocol.claim.ClaimKey;
 import static coop.tidewater.protocol.wire.MalformedException.require;
+
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Payment;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.state.Numbering;
+import coop.tidewater.protocol.tree.TreePage;
+import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** One batch of a schedule. It proves that its rows belong there, and the ledger keeps it until it is paid, so that a sender needs no file. */
 public record ScheduledBatch(Schedule schedule, Operation.PayBatch batch) {
@@ -42,8 +43,13 @@ public record ScheduledBatch(Schedule schedule, Operation.PayBatch batch) {
         require(batch.run().equals(schedule.run()), "a batch is not of its schedule");
         for (int place = 0; place < schedule.legs().size(); place++) {
             Schedule.Leg leg = schedule.legs().get(place);
-            require(leg.hold().isEmpty() || leg.payer() != batch.rows().get(place).recipient(), "a row is held for another account than its payer's");
-            require(leg.hold().isEmpty() || batch.rows().get(place).recipient() < Numbering.LIMIT, "no account has such a number");
+            require(
+                    leg.hold().isEmpty()
+                            || leg.payer() != batch.rows().get(place).recipient(),
+                    "a row is held for another account than its payer's");
+            require(
+                    leg.hold().isEmpty() || batch.rows().get(place).recipient() < Numbering.LIMIT,
+                    "no account has such a number");
         }
     }
 
@@ -56,7 +62,10 @@ public record ScheduledBatch(Schedule schedule, Operation.PayBatch batch) {
 
     /** The sum of that payer's rows. It stops at the largest long. */
     public long creditsOf(long payer) {
-        return payments().stream().filter(row -> row.payer() == payer).mapToLong(Payment::amount).reduce(0, ScheduledBatch::cappedSum);
+        return payments().stream()
+                .filter(row -> row.payer() == payer)
+                .mapToLong(Payment::amount)
+                .reduce(0, ScheduledBatch::cappedSum);
     }
 
     public static long cappedSum(long sum, long more) {
@@ -74,7 +83,15 @@ public record ScheduledBatch(Schedule schedule, Operation.PayBatch batch) {
             Schedule.Leg leg = schedule.legs().get(place);
             Operation.Transfer row = batch.rows().get(place);
             if (leg.hold().isPresent()) {
-                escrows.add(new Escrow(schedule.name(), place, leg.payer(), row.recipient(), row.amount(), row.reference(), leg.hold().get(), schedule.secret()));
+                escrows.add(new Escrow(
+                        schedule.name(),
+                        place,
+                        leg.payer(),
+                        row.recipient(),
+                        row.amount(),
+                        row.reference(),
+                        leg.hold().get(),
+                        schedule.secret()));
             }
         }
         return escrows;
@@ -92,7 +109,8 @@ public record ScheduledBatch(Schedule schedule, Operation.PayBatch batch) {
         byte[] bytes = out.toBytes();
         int size = TreePage.MAX_VALUE_BYTES;
         return IntStream.range(0, Math.ceilDiv(bytes.length, size))
-                .mapToObj(piece -> new Piece(Arrays.copyOfRange(bytes, piece * size, Math.min(bytes.length, (piece + 1) * size))))
+                .mapToObj(piece ->
+                        new Piece(Arrays.copyOfRange(bytes, piece * size, Math.min(bytes.length, (piece + 1) * size))))
                 .toList();
     }
 

@@ -56,7 +56,9 @@ public record StatementLine(
             if (!credit.isIssued() && credit.payer() != signer && credit.comesFrom(credit.payer())) {
                 party.accept(credit.payer());
             }
-            if (credit.recipient() != signer && credit.recipient() != credit.payer() && credit.goesTo(credit.recipient())) {
+            if (credit.recipient() != signer
+                    && credit.recipient() != credit.payer()
+                    && credit.goesTo(credit.recipient())) {
                 party.accept(credit.recipient());
             }
         } else if (moved.isPresent() && leaf.outcome().verdict() == Verdict.PAYER_SHORT) {

@@ -1,10 +1,5 @@
 package coop.tidewater.protocol.tree;
 
-import coop.tidewater.protocol.schedule.ScheduledBatch;
-
-import coop.tidewater.protocol.schedule.Schedule;
-import coop.tidewater.protocol.schedule.Escrow;
-
 import coop.tidewater.protocol.access.Office;
 import coop.tidewater.protocol.access.RentStop;
 import coop.tidewater.protocol.access.Tenancy;
@@ -23,6 +18,9 @@ import coop.tidewater.protocol.poll.Question;
 import coop.tidewater.protocol.poll.Roll;
 import coop.tidewater.protocol.poll.RollPage;
 import coop.tidewater.protocol.records.SpaceRecord;
+import coop.tidewater.protocol.schedule.Escrow;
+import coop.tidewater.protocol.schedule.Schedule;
+import coop.tidewater.protocol.schedule.ScheduledBatch;
 import coop.tidewater.protocol.state.CreditLine;
 import coop.tidewater.protocol.state.DroppedRequests;
 import coop.tidewater.protocol.state.Listing;
@@ -136,7 +134,8 @@ public final class Sorts {
     public static final Sort<ClaimKey, Schedule> SCHEDULES = byClaimKey(100, Schedule::decode, Schedule::encode);
 
     /** The {@linkplain ScheduledBatch#pieces pieces} of their unpaid batches. */
-    public static final Sort<ClaimKey, ScheduledBatch.Piece> SCHEDULED_ROWS = byClaimKey(101, ScheduledBatch.Piece::decode, ScheduledBatch.Piece::encode);
+    public static final Sort<ClaimKey, ScheduledBatch.Piece> SCHEDULED_ROWS =
+            byClaimKey(101, ScheduledBatch.Piece::decode, ScheduledBatch.Piece::encode);
 
     /** By payer, name and row, the held credits of which it is the payer, the recipient or the arbiter. */
     public static final Sort<ClaimKey, Escrow> ESCROWS = byClaimKey(102, Escrow::decode, Escrow::encode);
@@ -208,7 +207,9 @@ public final class Sorts {
             RENTS_OWED,
             RENT_OFFERS,
             RENTS_OFFERED,
-SCHEDULES, SCHEDULED_ROWS, ESCROWS,
+            SCHEDULES,
+            SCHEDULED_ROWS,
+            ESCROWS,
             WARDS,
             RUNS,
             REQUESTS_SUMMARY,

@@ -62,7 +62,7 @@ public final class DepartureRules {
                     Operation.PayDebt _,
                     Operation.PayFrom _,
                     Operation.PayBatch _,
-Operation.OfSchedule _,
+                    Operation.OfSchedule _,
                     Operation.Collect _,
                     Operation.OfAccess _,
                     Operation.NameReader _,

@@ -33,7 +33,9 @@ record ChangePlan(Verdict verdict, Runnable writing, boolean isMade, boolean con
     /** For that account, if the signer speaks for it. Nothing is planned before, so that no stranger learns from a verdict what is owed. */
     static Verdict carryOut(
             DebtBook debts, ActingAccount signer, long own, long party, Motion motion, Supplier<ChangePlan> planning) {
-        Verdict standing = party != ClaimKey.ANYBODY && debts.account(party).isEmpty() ? Verdict.NO_SUCH_ACCOUNT : checkSpeaker(debts, signer, own);
+        Verdict standing = party != ClaimKey.ANYBODY && debts.account(party).isEmpty()
+                ? Verdict.NO_SUCH_ACCOUNT
+                : checkSpeaker(debts, signer, own);
         if (standing != Verdict.DONE) {
             return standing;
         }
@@ -61,7 +63,8 @@ record ChangePlan(Verdict verdict, Runnable writing, boolean isMade, boolean con
             return Verdict.NO_SUCH_ACCOUNT;
         }
         Access access = account.accessAt(debts.timeMillis());
-        if (signer.number() != own && !(access.board().areOfficers() && access.board().placeOf(signer.number()) >= 0)) {
+        if (signer.number() != own
+                && !(access.board().areOfficers() && access.board().placeOf(signer.number()) >= 0)) {
             return Verdict.NO_VOTE;
         }
         return account.frozen() || access.isLocked() ? Verdict.PAYER_LOCKED : Verdict.DONE;

@@ -1,17 +1,15 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.action.RunId;
-
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Trees;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.RunRecord;
-import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +39,7 @@ public final class PayRuns {
     }
 
     boolean exists(long payer, String name) {
-return !name.isEmpty() && find(payer, name).isPresent();
+        return !name.isEmpty() && find(payer, name).isPresent();
     }
 
     /** @param rowsBytes the room that the records of those rows need */

@@ -1,18 +1,18 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.state.Account;
-import java.util.ArrayList;
-import coop.tidewater.protocol.action.Operation;
-import java.util.List;
-import coop.tidewater.protocol.action.RunId;
-import coop.tidewater.ledger.rules.quotas.Prices;
-import java.util.Map;
-import coop.tidewater.protocol.schedule.Escrow;
-import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.ledger.rules.Records;
-import java.util.OptionalLong;
+import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.schedule.Escrow;
 import coop.tidewater.protocol.schedule.Schedule;
 import coop.tidewater.protocol.schedule.ScheduledBatch;
+import coop.tidewater.protocol.state.Account;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** One payer's rows in a batch of a schedule. Nothing changes until it is {@linkplain #pay paid}. */
@@ -41,13 +41,16 @@ final class PayersShare {
         this.runs = settlements.runs();
         this.payer = payer;
         this.rows = new BatchRows(records, settlements, payer, part.schedule().name(), direct);
-        this.escrows = part.escrows().stream().filter(escrow -> escrow.payer() == payer).toList();
+        this.escrows = part.escrows().stream()
+                .filter(escrow -> escrow.payer() == payer)
+                .toList();
         this.listed = sumOf(direct, held);
         this.credits = sumOf(rows.payable(), held);
     }
 
     private static OptionalLong sumOf(List<Operation.Transfer> some, List<Operation.Transfer> others) {
-        return Operation.PayBatch.sumOf(Stream.concat(some.stream(), others.stream()).toList());
+        return Operation.PayBatch.sumOf(
+                Stream.concat(some.stream(), others.stream()).toList());
     }
 
     long payer() {
@@ -74,7 +77,9 @@ final class PayersShare {
     }
 
     long bytes(RunId run) {
-        return rows.bytes() + runs.bytesToBegin(payer, run) + escrows.stream().mapToLong(Prices::of).sum();
+        return rows.bytes()
+                + runs.bytesToBegin(payer, run)
+                + escrows.stream().mapToLong(Prices::of).sum();
     }
 
     void pay(ScheduleBook book) {

@@ -1,21 +1,23 @@
 package coop.tidewater.ledger.rules.payments;
 
-import java.util.Optional;
-import java.util.List;
-import coop.tidewater.protocol.schedule.Escrow;
-import coop.tidewater.ledger.rules.quotas.Meter;
-import coop.tidewater.protocol.tree.Sorts;
-import coop.tidewater.protocol.schedule.Schedule;
-import coop.tidewater.protocol.claim.ClaimKey;
-import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.ledger.rules.Trees;
+import coop.tidewater.ledger.rules.quotas.Meter;
+import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.schedule.Escrow;
+import coop.tidewater.protocol.schedule.Schedule;
 import coop.tidewater.protocol.schedule.ScheduledBatch;
+import coop.tidewater.protocol.tree.Sorts;
+import java.util.List;
+import java.util.Optional;
 
 /** The one place where schedules, their rows and held credits are written. Each party's tree has a copy, and one of them answers for all. */
 record ScheduleBook(Trees trees, Meter meter) {
     /** Whatever has its owner and name. */
     Optional<Schedule> namesakeOf(Schedule schedule) {
-        return trees.hasAccount(schedule.owner()) ? trees.of(Sorts.SCHEDULES, schedule.owner()).get(schedule.key()) : Optional.empty();
+        return trees.hasAccount(schedule.owner())
+                ? trees.of(Sorts.SCHEDULES, schedule.owner()).get(schedule.key())
+                : Optional.empty();
     }
 
     boolean has(Schedule schedule) {
@@ -25,7 +27,9 @@ record ScheduleBook(Trees trees, Meter meter) {
     boolean has(ScheduledBatch part) {
         Schedule schedule = part.schedule();
         return has(schedule)
-                && trees.of(Sorts.SCHEDULED_ROWS, schedule.owner()).get(ScheduledBatch.keyOf(schedule.key(), part.batch().index(), 0)).isPresent();
+                && trees.of(Sorts.SCHEDULED_ROWS, schedule.owner())
+                        .get(ScheduledBatch.keyOf(schedule.key(), part.batch().index(), 0))
+                        .isPresent();
     }
 
     /** For a batch that it lacks. False if the owner has no room. */
@@ -33,14 +37,16 @@ record ScheduleBook(Trees trees, Meter meter) {
         Schedule schedule = part.schedule();
         ClaimKey key = schedule.key();
         List<ScheduledBatch.Piece> pieces = part.pieces();
-        long bytes = (has(schedule) ? 0 : Prices.of(schedule)) + pieces.stream().mapToLong(piece -> Prices.of(schedule, piece)).sum();
+        long bytes = (has(schedule) ? 0 : Prices.of(schedule))
+                + pieces.stream().mapToLong(piece -> Prices.of(schedule, piece)).sum();
         if (!meter.tryToHold(schedule.owner(), bytes)) {
             return false;
         }
         for (long payer : schedule.payers()) {
             trees.of(Sorts.SCHEDULES, payer).put(key, schedule);
             for (int piece = 0; piece < pieces.size(); piece++) {
-                trees.of(Sorts.SCHEDULED_ROWS, payer).put(ScheduledBatch.keyOf(key, part.batch().index(), piece), pieces.get(piece));
+                trees.of(Sorts.SCHEDULED_ROWS, payer)
+                        .put(ScheduledBatch.keyOf(key, part.batch().index(), piece), pieces.get(piece));
             }
         }
         return true;
@@ -51,7 +57,8 @@ record ScheduleBook(Trees trees, Meter meter) {
         for (int piece = 0; piece < ScheduledBatch.MAX_PIECES; piece++) {
             ClaimKey key = ScheduledBatch.keyOf(named, batch, piece);
             trees.of(Sorts.SCHEDULED_ROWS, schedule.owner()).get(key).ifPresent(stored -> {
-                schedule.payers().forEach(payer -> trees.of(Sorts.SCHEDULED_ROWS, payer).remove(key));
+                schedule.payers()
+                        .forEach(payer -> trees.of(Sorts.SCHEDULED_ROWS, payer).remove(key));
                 meter.hold(schedule.owner(), -Prices.of(schedule, stored));
             });
         }
@@ -64,7 +71,8 @@ record ScheduleBook(Trees trees, Meter meter) {
     }
 
     boolean has(Escrow escrow) {
-        return trees.hasAccount(escrow.payer()) && trees.of(Sorts.ESCROWS, escrow.payer()).get(escrow.key()).equals(Optional.of(escrow));
+        return trees.hasAccount(escrow.payer())
+                && trees.of(Sorts.ESCROWS, escrow.payer()).get(escrow.key()).equals(Optional.of(escrow));
     }
 
     /** The caller has seen to the payer's room. */

@@ -1,28 +1,28 @@
 package coop.tidewater.ledger.rules.payments;
 
-import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.action.Outcome;
-import coop.tidewater.protocol.action.Operation;
-import java.util.List;
 import coop.tidewater.ledger.rules.ActingAccount;
-import java.util.stream.Stream;
-import coop.tidewater.protocol.access.Mandate;
-import coop.tidewater.ledger.rules.access.AccessRules;
-import coop.tidewater.ledger.rules.quotas.Meter;
-import java.util.stream.IntStream;
-import coop.tidewater.protocol.action.RunId;
-import coop.tidewater.ledger.rules.Trees;
-import java.util.function.Predicate;
-import coop.tidewater.protocol.access.Access;
-import java.util.Optional;
-import coop.tidewater.protocol.schedule.Escrow;
-import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.ledger.rules.Trees;
+import coop.tidewater.ledger.rules.access.AccessRules;
 import coop.tidewater.ledger.rules.quotas.MemoryLimits;
+import coop.tidewater.ledger.rules.quotas.Meter;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.schedule.Escrow;
 import coop.tidewater.protocol.schedule.Schedule;
 import coop.tidewater.protocol.schedule.ScheduledBatch;
+import coop.tidewater.protocol.state.Account;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Payments on a date, and together (docs/MEMBERS.md). A payer's approval is a {@link Mandate.ForRun}, and what is paid is noted as for any run.
@@ -53,9 +53,11 @@ public final class ScheduleRules {
         return switch (operation) {
             case Operation.ProposeSchedule(ScheduledBatch part) -> Outcome.of(propose(signer, part));
             case Operation.ApproveSchedule asked -> Outcome.of(approve(signer, asked));
-            case Operation.CancelSchedule(long account, Schedule schedule) -> Outcome.of(cancel(signer, account, schedule));
+            case Operation.CancelSchedule(long account, Schedule schedule) ->
+                Outcome.of(cancel(signer, account, schedule));
             case Operation.SendSchedule(ScheduledBatch part) -> send(signer, part);
-            case Operation.SettleEscrow(long account, Escrow.Payout payout) -> Outcome.of(settle(signer, account, payout));
+            case Operation.SettleEscrow(long account, Escrow.Payout payout) ->
+                Outcome.of(settle(signer, account, payout));
         };
     }
 
@@ -63,7 +65,8 @@ public final class ScheduleRules {
         Schedule schedule = part.schedule();
         Verdict verdict = ChangePlan.checkSpeaker(debts, signer, schedule.owner());
         if (verdict == Verdict.DONE) {
-            verdict = runs.checkName(schedule.owner(), schedule.id(), part.batch().index());
+            verdict =
+                    runs.checkName(schedule.owner(), schedule.id(), part.batch().index());
         }
         if (verdict != Verdict.DONE) {
             return verdict;
@@ -94,7 +97,8 @@ public final class ScheduleRules {
     private Verdict approve(ActingAccount signer, Operation.ApproveSchedule asked) {
         long payer = asked.account();
         Schedule schedule = asked.schedule();
-        Verdict verdict = hasSay(signer, payer, schedule) ? ChangePlan.checkSpeaker(debts, signer, payer) : Verdict.NO_VOTE;
+        Verdict verdict =
+                hasSay(signer, payer, schedule) ? ChangePlan.checkSpeaker(debts, signer, payer) : Verdict.NO_VOTE;
         if (verdict != Verdict.DONE) {
             return verdict;
         }
@@ -114,7 +118,10 @@ public final class ScheduleRules {
             return standing.get().credits() >= asked.credits() ? Verdict.DONE : Verdict.MANDATE_EXISTS;
         }
         return access.board().areOfficers()
-                ? accessRules.approve(signer, payer, new Motion.Grant(new Mandate.ForRun(access.keys().getFirst(), id, asked.credits())))
+                ? accessRules.approve(
+                        signer,
+                        payer,
+                        new Motion.Grant(new Mandate.ForRun(access.keys().getFirst(), id, asked.credits())))
                 : approveAsMember(payer, access, new Mandate.ForRun(signer.key(), id, asked.credits()));
     }
 
@@ -135,11 +142,16 @@ public final class ScheduleRules {
     /** Whether the signer could end a mandate of that account: with one of a member's keys, or as an officer. */
     private boolean hasSay(ActingAccount signer, long account, Schedule schedule) {
         return debts.account(account).isPresent()
-                && accessRules.voterOf(signer).vote(account, new Motion.Cancel(schedule.name())).verdict() != Verdict.NO_VOTE;
+                && accessRules
+                                .voterOf(signer)
+                                .vote(account, new Motion.Cancel(schedule.name()))
+                                .verdict()
+                        != Verdict.NO_VOTE;
     }
 
     private Verdict cancel(ActingAccount signer, long account, Schedule schedule) {
-        if (!schedule.hasLapsedAt(timeMillis) && !(schedule.payers().contains(account) && hasSay(signer, account, schedule))) {
+        if (!schedule.hasLapsedAt(timeMillis)
+                && !(schedule.payers().contains(account) && hasSay(signer, account, schedule))) {
             return Verdict.NO_VOTE;
         }
         if (!book.has(schedule)) {
@@ -164,9 +176,14 @@ public final class ScheduleRules {
         book.remove(schedule);
         for (long payer : schedule.payers()) {
             Access access = debts.accessOf(payer);
-            store(payer, without(
-                    access.approvalOf(id).isPresent() ? access.withMandate(id.name(), Optional.empty()) : access,
-                    motion -> motion instanceof Motion.Grant(Mandate.ForRun approval) && approval.run().isSameAs(id)));
+            store(
+                    payer,
+                    without(
+                            access.approvalOf(id).isPresent()
+                                    ? access.withMandate(id.name(), Optional.empty())
+                                    : access,
+                            motion -> motion instanceof Motion.Grant(Mandate.ForRun approval)
+                                    && approval.run().isSameAs(id)));
         }
     }
 
@@ -177,7 +194,9 @@ public final class ScheduleRules {
         if (verdict != Verdict.DONE) {
             return Outcome.of(verdict);
         }
-        List<PayersShare> shares = schedule.payers().stream().map(payer -> new PayersShare(records, settlements, part, payer)).toList();
+        List<PayersShare> shares = schedule.payers().stream()
+                .map(payer -> new PayersShare(records, settlements, part, payer))
+                .toList();
         verdict = checkShares(schedule, id, shares);
         if (verdict != Verdict.DONE) {
             return Outcome.of(verdict);
@@ -185,9 +204,21 @@ public final class ScheduleRules {
         boolean isFinished = false;
         for (PayersShare share : shares) {
             share.pay(book);
-            isFinished = runs.notePaid(share.payer(), id, part.batch().index(), !share.skipped().isEmpty()).unpaid().isEmpty();
+            isFinished = runs.notePaid(
+                            share.payer(),
+                            id,
+                            part.batch().index(),
+                            !share.skipped().isEmpty())
+                    .unpaid()
+                    .isEmpty();
             Access access = debts.accessOf(share.payer());
-            store(share.payer(), access.withMandate(id.name(), access.approvalOf(id).flatMap(used -> used.less(share.listedCredits().orElseThrow()))));
+            store(
+                    share.payer(),
+                    access.withMandate(
+                            id.name(),
+                            access.approvalOf(id)
+                                    .flatMap(used ->
+                                            used.less(share.listedCredits().orElseThrow()))));
         }
         runs.spend(part.batch().payments(), sender.account().coop());
         book.removeBatch(schedule, part.batch().index());
@@ -202,22 +233,29 @@ public final class ScheduleRules {
         Schedule schedule = part.schedule();
         int index = part.batch().index();
         if (!book.has(part)) {
-            boolean isPaid = debts.account(schedule.owner()).isPresent() && runs.checkName(schedule.owner(), id, index) == Verdict.ALREADY_PAID;
+            boolean isPaid = debts.account(schedule.owner()).isPresent()
+                    && runs.checkName(schedule.owner(), id, index) == Verdict.ALREADY_PAID;
             return isPaid ? Verdict.ALREADY_PAID : Verdict.NO_SUCH_SCHEDULE;
         }
         if (!schedule.hasBegunAt(timeMillis) || schedule.hasLapsedAt(timeMillis)) {
             return schedule.hasLapsedAt(timeMillis) ? Verdict.LAPSED : Verdict.TOO_EARLY;
         }
-        if (schedule.payers().stream().anyMatch(payer -> schedule.approvalIn(debts.accessOf(payer)).isEmpty())) {
+        if (schedule.payers().stream()
+                .anyMatch(payer -> schedule.approvalIn(debts.accessOf(payer)).isEmpty())) {
             return Verdict.NOT_APPROVED;
         }
-        return firstRefusal(schedule.payers().stream().map(payer ->
-                debts.account(payer).orElseThrow().frozen() || debts.accessOf(payer).isLocked() ? Verdict.PAYER_LOCKED : runs.checkName(payer, id, index)));
+        return firstRefusal(schedule.payers().stream()
+                .map(payer -> debts.account(payer).orElseThrow().frozen()
+                                || debts.accessOf(payer).isLocked()
+                        ? Verdict.PAYER_LOCKED
+                        : runs.checkName(payer, id, index)));
     }
 
     private Verdict checkShares(Schedule schedule, RunId id, List<PayersShare> shares) {
         Verdict verdict = firstRefusal(shares.stream().map(share -> {
-            long approved = schedule.approvalIn(debts.accessOf(share.payer())).orElseThrow().credits();
+            long approved = schedule.approvalIn(debts.accessOf(share.payer()))
+                    .orElseThrow()
+                    .credits();
             if (share.listedCredits().isEmpty() || share.listedCredits().getAsLong() > approved) {
                 return Verdict.NOT_APPROVED;
             }
@@ -237,7 +275,10 @@ public final class ScheduleRules {
             Account payer = share.account();
             long bytes = share.bytes(id);
             long beyondShare = MemoryLimits.beyondShare(payer, bytes) - MemoryLimits.beyondShare(payer, 0);
-            if (beyondShare > 0 && meter.limitsOf(payer).excess(bytes, ofCoops.getOrDefault(payer.coop(), 0L)).isPresent()) {
+            if (beyondShare > 0
+                    && meter.limitsOf(payer)
+                            .excess(bytes, ofCoops.getOrDefault(payer.coop(), 0L))
+                            .isPresent()) {
                 return false;
             }
             ofCoops.merge(payer.coop(), beyondShare, Long::sum);
@@ -264,9 +305,15 @@ public final class ScheduleRules {
         }
         return !payout.isUpTo(account)
                 ? Verdict.NO_VOTE
-                : ChangePlan.carryOut(debts, signer, account, account, new Motion.OfEscrow(payout), () -> book.has(escrow)
-                        ? ChangePlan.to(() -> payOut(payout)).concedingIf(true)
-                        : ChangePlan.refused(Verdict.NO_SUCH_ESCROW));
+                : ChangePlan.carryOut(
+                        debts,
+                        signer,
+                        account,
+                        account,
+                        new Motion.OfEscrow(payout),
+                        () -> book.has(escrow)
+                                ? ChangePlan.to(() -> payOut(payout)).concedingIf(true)
+                                : ChangePlan.refused(Verdict.NO_SUCH_ESCROW));
     }
 
     /** It needs no room, and a closed account takes it. Other votes on it named what was held before, and can never be carried. */
@@ -274,7 +321,12 @@ public final class ScheduleRules {
         book.reduce(payout);
         runs.credit(payout.credit().recipient(), payout.amount());
         for (long party : payout.escrow().parties()) {
-            store(party, without(debts.accessOf(party), motion -> motion instanceof Motion.OfEscrow(Escrow.Payout other) && other.escrow().equals(payout.escrow())));
+            store(
+                    party,
+                    without(
+                            debts.accessOf(party),
+                            motion -> motion instanceof Motion.OfEscrow(Escrow.Payout other)
+                                    && other.escrow().equals(payout.escrow())));
         }
     }
 

@@ -1,11 +1,5 @@
 package coop.tidewater.ledger.rules.quotas;
 
-import coop.tidewater.protocol.schedule.ScheduledBatch;
-
-import coop.tidewater.protocol.schedule.Schedule;
-
-import coop.tidewater.protocol.schedule.Escrow;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.protocol.access.Access;
@@ -24,6 +18,9 @@ import coop.tidewater.protocol.poll.Constitution;
 import coop.tidewater.protocol.poll.Poll;
 import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.records.SpaceRecord;
+import coop.tidewater.protocol.schedule.Escrow;
+import coop.tidewater.protocol.schedule.Schedule;
+import coop.tidewater.protocol.schedule.ScheduledBatch;
 import coop.tidewater.protocol.state.PaidRequests;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.RunRecord;
@@ -135,7 +132,7 @@ public final class Prices {
             case Motion.Grant(Mandate mandate) -> of(mandate);
             case Motion.OfClaim(ClaimChange change) -> change.name().getBytes(UTF_8).length;
             case Motion.OfRent(RentChange change) -> change.name().getBytes(UTF_8).length;
-case Motion.OfEscrow(Escrow.Payout payout) -> bytesOf(payout.escrow());
+            case Motion.OfEscrow(Escrow.Payout payout) -> bytesOf(payout.escrow());
             case Motion.PayDebt payment -> payment.debt().name().getBytes(UTF_8).length;
             case Motion.Pay invoice -> invoice.reference().getBytes(UTF_8).length;
             case Motion.KeepOnly _,

@@ -1,0 +1,220 @@
+/** Payments on a date, swaps, and held credits. */
+import {
+  type Escrow,
+  idOf,
+  isSameRun,
+  isScheduleApproved,
+  isUpTo,
+  parseAccountName,
+  payOut,
+  type Row,
+  type Schedule,
+  type ScheduleDraft,
+  toHex,
+  utcDayAt,
+} from "../../src/index.ts";
+import { ConfirmedForm } from "../confirmation.tsx";
+import { amountOf, Field, type Fields, Folded, LongList, useWatched } from "../parts.tsx";
+import { dayIn } from "../rent-words.ts";
+import { daysWords, escrowWords, holdWords } from "../schedule-words.ts";
+import type { Governed } from "../session.ts";
+import { rowsIn, totalOf } from "../sheet.ts";
+import { knownUnit } from "../unit.ts";
+import { counted, credits, sentence } from "../words.ts";
+import { Who } from "./payee.tsx";
+import { DAY_HINT } from "./rent-changes.tsx";
+import { reviewApproval, reviewPayout, reviewProposal, reviewSending } from "./schedule-steps.tsx";
+import { SheetField } from "./sheet-field.tsx";
+
+/** A change of the account's tree is seen at once. This is for a read that failed. */
+const REFRESH_MILLIS = 60_000;
+
+function ScheduleLine({ schedule, ...own }: Governed & { schedule: Schedule }) {
+  const { session, account, access, time } = own;
+  const [today, isApproved] = [utcDayAt(time), isScheduleApproved(schedule, access)];
+  const votes = access.votes.filter(
+    ({ motion }) =>
+      motion.kind === "grant" && motion.mandate.kind === "forRun" && isSameRun(motion.mandate.run, idOf(schedule)),
+  );
+  const hasLapsed = schedule.lastDay < today;
+  const hasSay = !access.board.areOfficers || session.account !== account;
+  const hasVoted = votes.some(({ voter }) => voter === session.voterIn(access, account));
+  const unapproved =
+    votes.length > 0 ? `${votes.length} of ${access.board.quorum} officers have approved it.` : "Not approved.";
+  const cancel = () => ({
+    title: `Cancel “${schedule.run.name}”?`,
+    says: ["That ends it for every payer. What is paid or held stays so."],
+    button: "Yes, cancel it",
+    act: () => session.outbox.send({ kind: "cancelSchedule", account, schedule }),
+  });
+  return (
+    <li>
+      <div class="grow">
+        <bdi>“{schedule.run.name}”</bdi>, by <Who session={session} account={schedule.owner} />
+        <small>
+          {counted(schedule.run.rows, "row")}, {daysWords(schedule)}.{" "}
+          {hasLapsed ? "It has lapsed." : isApproved ? "Approved." : unapproved}
+        </small>
+        <ConfirmedForm
+          button="Review it"
+          isHidden={hasLapsed || isApproved || !hasSay || hasVoted}
+          review={() => reviewApproval(own, schedule)}
+        />
+        <ConfirmedForm
+          button="Send it"
+          isHidden={hasLapsed || !isApproved || schedule.firstDay > today}
+          review={() => reviewSending(own, schedule)}
+        />
+        {(hasSay || hasLapsed) && <ConfirmedForm button="Cancel the schedule" quiet review={cancel} />}
+      </div>
+    </li>
+  );
+}
+
+function EscrowLine({ escrow, session, account, time }: Governed & { escrow: Escrow }) {
+  const hasLapsed = escrow.terms.lastDay < utcDayAt(time);
+  const form = (deed: "release" | "return", button: string, label: string) =>
+    isUpTo({ escrow, releases: deed === "release" }, account) && (
+      <ConfirmedForm
+        button={button}
+        quiet
+        review={(field) =>
+          reviewPayout(session, account, payOut(account, escrow, deed, amountOf(field("amount"))).payout)
+        }
+      >
+        <Field
+          key={String(escrow.amount)}
+          label={label}
+          name="amount"
+          numeric
+          initial={knownUnit().plain(escrow.amount)}
+        />
+      </ConfirmedForm>
+    );
+  return (
+    <li>
+      <div class="grow">
+        {escrowWords(escrow)}
+        <small>{sentence(holdWords(escrow.terms))}</small>
+        {hasLapsed ? (
+          <ConfirmedForm
+            button="Return it"
+            review={() => reviewPayout(session, session.account, payOut(account, escrow, "return").payout)}
+          />
+        ) : (
+          <>
+            {form("release", "Release it", "To its recipient")}
+            {form("return", "Return it", "Back to its payer")}
+          </>
+        )}
+      </div>
+    </li>
+  );
+}
+
+const dayIfAny = (written: string) => (written ? dayIn(written) : undefined);
+
+function draftOf(field: Fields, rows: readonly Row[], others: ScheduleDraft["rows"] = []): ScheduleDraft {
+  const lastDay = dayIfAny(field("held"));
+  if (field("arbiter") && lastDay === undefined) throw new RangeError("An arbiter is for credits that are held.");
+  const arbiter = field("arbiter") ? parseAccountName(field("arbiter")) : undefined;
+  const hold = lastDay === undefined ? undefined : { lastDay, arbiter };
+  return {
+    name: field("name"),
+    rows: [...rows.map((row) => ({ ...row, hold })), ...others],
+    firstDay: dayIfAny(field("first")),
+    lastDay: dayIfAny(field("last")),
+  };
+}
+
+const Terms = () => (
+  <>
+    <Field label="The schedule's name" name="name" hint="Each name is paid once. Operators can read it." />
+    <div class="pair">
+      <Field label="Not before" name="first" optional hint={DAY_HINT} />
+      <Field label="Not after" name="last" optional />
+    </div>
+    <div class="pair">
+      <Field label="Held through" name="held" optional hint="For a deposit. After that day it can only come back." />
+      <Field label="Its arbiter" name="arbiter" optional hint="Who can release or return it." />
+    </div>
+  </>
+);
+
+function NewSchedule(own: Governed) {
+  const ofOne = (field: Fields) => {
+    const other = parseAccountName(field("other"));
+    const inReturn = field("back") ? [{ payer: other, recipient: own.account, amount: amountOf(field("back")) }] : [];
+    return reviewProposal(own, draftOf(field, [{ recipient: other, amount: amountOf(field("amount")) }], inReturn));
+  };
+  const sumUp = async (data: FormData) => {
+    const rows = await rowsIn(data);
+    return `The file has ${counted(rows.length, "row")}, of ${credits(totalOf(rows))} in all.`;
+  };
+  return (
+    <>
+      <Folded summary="Schedule a payment, a swap or a deposit">
+        <ConfirmedForm button="Review the schedule" quiet review={ofOne}>
+          <Field label="The other account" name="other" />
+          <div class="pair">
+            <Field label="You pay them" name="amount" numeric />
+            <Field label="They pay you" name="back" numeric optional hint="Both then happen, or neither." />
+          </div>
+          <Terms />
+        </ConfirmedForm>
+      </Folded>
+      <Folded summary="Schedule a sheet">
+        <ConfirmedForm
+          button="Review the sheet"
+          quiet
+          review={async (field, data) => reviewProposal(own, draftOf(field, await rowsIn(data)))}
+        >
+          <SheetField
+            label="The schedule's rows"
+            hint="A CSV or xlsx file with the columns account and amount."
+            sumUp={sumUp}
+          />
+          <Terms />
+        </ConfirmedForm>
+      </Folded>
+    </>
+  );
+}
+
+export function ScheduleLists(own: Governed) {
+  const { session, account, record, access } = own;
+  const look = async () => {
+    const { schedules } = session.duesOf(account);
+    return record.tree && Promise.all([schedules.all(), schedules.escrows()]);
+  };
+  const [all = [], escrows = []] =
+    useWatched(look, [record.tree && toHex(record.tree.hash)], REFRESH_MILLIS).value ?? [];
+  const isOwn = (schedule: Schedule) => schedule.owner === account || isScheduleApproved(schedule, access);
+  const listOf = (label: string, some: readonly Schedule[]) =>
+    some.length > 0 && (
+      <>
+        <h3>{label}</h3>
+        <LongList label={label} items={some}>
+          {(schedule) => <ScheduleLine key={toHex(idOf(schedule).root)} {...own} schedule={schedule} />}
+        </LongList>
+      </>
+    );
+  return (
+    <>
+      {listOf("Scheduled", all.filter(isOwn))}
+      {escrows.length > 0 && (
+        <>
+          <h3>Held</h3>
+          <LongList label="Held" items={escrows}>
+            {(escrow) => <EscrowLine key={`${escrow.payer} ${escrow.name} ${escrow.row}`} {...own} escrow={escrow} />}
+          </LongList>
+        </>
+      )}
+      {listOf(
+        "Proposed to you, by anybody who likes",
+        all.filter((schedule) => !isOwn(schedule)),
+      )}
+      <NewSchedule {...own} />
+    </>
+  );
+}
