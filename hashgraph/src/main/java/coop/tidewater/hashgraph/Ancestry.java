@@ -19,6 +19,9 @@ final class Ancestry {
     /** The sources that were the first to come in their slots, whose cells are few enough for a bitmap. */
     private final BitSet firstSources;
 
+    /** From the parents' names, so the same at every node and floor. Cells are not: they depend on which fork came first. */
+    private final BitSet sourceCreators;
+
     private int[] forkSources = NO_CELLS;
     private List<EventRef> olderParents = List.of();
     private int firstChoice = Round.NO_CELL;
@@ -26,6 +29,7 @@ final class Ancestry {
 
     private Ancestry(int rosterSize) {
         firstSources = new BitSet(rosterSize);
+        sourceCreators = new BitSet(rosterSize);
     }
 
     /**
@@ -52,6 +56,11 @@ final class Ancestry {
     static @Nullable Ancestry of(Event event, Rounds rounds) {
         var ancestry = new Ancestry(rounds.rosterSize());
         long sourceRound = event.round() - 1;
+        for (EventRef parent : event.parents()) {
+            if (parent.round() == sourceRound) {
+                ancestry.sourceCreators.set(parent.creator());
+            }
+        }
         if (sourceRound < rounds.floor()) {
             return ancestry;
         }
@@ -103,6 +112,10 @@ final class Ancestry {
     /** The lot of that source. */
     long drawnLot() {
         return drawnLot;
+    }
+
+    BitSet sourceCreators() {
+        return sourceCreators;
     }
 
     int[] sources() {

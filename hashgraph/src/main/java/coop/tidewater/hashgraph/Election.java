@@ -3,13 +3,15 @@ package coop.tidewater.hashgraph;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
-/** Which event of one round is its judge. Every later event votes, and its vote follows from its ancestors alone. */
+/** Which {@link Slate} one round elects. Every later event votes, and its vote follows from its ancestors alone. */
 final class Election {
     /** @param distance how many rounds above the judge the voters were that decided it here */
-    record Verdict(Vertex judge, int distance) {}
+    record Verdict(Slate elected, int distance) {}
 
     private final long round;
     private final Rounds rounds;
@@ -17,6 +19,11 @@ final class Election {
 
     /** From the round after the candidates' on. */
     private final List<VotingRound> votes = new ArrayList<>();
+
+    /** Those that have had a first vote. Later votes name them by their places here. */
+    private final List<Slate> candidates = new ArrayList<>();
+
+    private final Map<Slate, Integer> places = new HashMap<>();
 
     private Optional<Verdict> verdict = Optional.empty();
 
@@ -34,11 +41,11 @@ final class Election {
         return verdict;
     }
 
-    /** The judge unless somebody forks. It is usually known a round before the verdict. */
-    Optional<Vertex> likelyJudge() {
+    /** The winner unless somebody forks. It is usually known a round before the verdict. */
+    Optional<Slate> likely() {
         for (VotingRound voting : votes) {
             if (voting.likely().isPresent()) {
-                return Optional.of(rounds.get(round).at(voting.likely().getAsInt()));
+                return Optional.of(candidates.get(voting.likely().getAsInt()));
             }
         }
         return Optional.empty();
@@ -54,19 +61,25 @@ final class Election {
         }
         VotingRound own = votes.get(distance - 1);
         own.cast(voter.cell(), voter.event().creator(), voteOf(voter, distance));
-        own.decided()
-                .ifPresent(judge ->
-                        verdict = Optional.of(new Verdict(rounds.get(round).at(judge), distance)));
+        own.decided().ifPresent(place -> verdict = Optional.of(new Verdict(candidates.get(place), distance)));
     }
 
     private VotingRound.Vote voteOf(Vertex voter, int distance) {
         Ancestry ancestry = voter.ancestry();
         if (distance == 1) {
-            return new VotingRound.Vote(ancestry.firstChoice(), false);
+            int supermajority = Rules.supermajorityOf(rounds.rosterSize());
+            return new VotingRound.Vote(placeOf(rules.firstVote().of(voter, rounds.get(round), supermajority)), false);
         }
         boolean continuesADraw = rules.isDraw(distance) && rules.isDraw(distance - 1);
         int drawn = continuesADraw ? sourceThatDrewLowest(voter) : ancestry.firstChoice();
         return votes.get(distance - 2).nextVote(ancestry.sources(), drawn);
+    }
+
+    private int placeOf(Slate candidate) {
+        return places.computeIfAbsent(candidate, _ -> {
+            candidates.add(candidate);
+            return candidates.size() - 1;
+        });
     }
 
     /** The second round of a draw. A ticket that more than a third drew in the first reaches every voter in this one. */

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.OptionalInt;
 
-/** One round's votes in one {@link Election}, and what follows from them. Voters and candidates are both known by their cells. */
+/** One round's votes in one {@link Election}, and what follows from them. Voters are known by their cells, and candidates by numbers from 0. */
 final class VotingRound {
     /** @param isFirm whether a supermajority of the voter's sources voted so */
     record Vote(int candidate, boolean isFirm) {}
@@ -20,8 +20,8 @@ final class VotingRound {
     private int[] candidates;
     private int firmCandidate = Round.NO_CELL;
 
-    /** By candidate. Forks are left out, both as voters and as candidates. */
-    private final int[] tallies;
+    /** By candidate. Of the forks in a slot only the first to come is counted. */
+    private int[] tallies;
 
     private OptionalInt favourite = OptionalInt.empty();
 
@@ -39,7 +39,10 @@ final class VotingRound {
             candidates = Arrays.copyOf(candidates, 2 * voter);
         }
         candidates[voter] = vote.candidate;
-        if (voter == creator && vote.candidate < tallies.length && ++tallies[vote.candidate] == supermajority) {
+        if (vote.candidate >= tallies.length) {
+            tallies = Arrays.copyOf(tallies, 2 * vote.candidate);
+        }
+        if (voter == creator && ++tallies[vote.candidate] == supermajority) {
             favourite = OptionalInt.of(vote.candidate);
         }
         if (vote.isFirm) {

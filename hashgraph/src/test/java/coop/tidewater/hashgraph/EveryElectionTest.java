@@ -1,8 +1,13 @@
 package coop.tidewater.hashgraph;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.hashgraph.VotingRound.Vote;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.event.EventRef;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -12,12 +17,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Searches every execution of one election with three candidates, of any length, on the real {@link VotingRound}. The enemy picks
  * every event's sources and ticket. Honest creators may skip a round. Each liar forks into every vote that an event of the round could have.
+ * A panel is one more candidate, given that every node takes a first vote to name the same events. The second search shows that.
  */
 class EveryElectionTest {
     private static final Comparator<Vote> ANY_ORDER =
@@ -36,6 +43,56 @@ class EveryElectionTest {
                 .hasSize(4);
     }
 
+    /** Among four seats, of which the last forks: every choice of sources for a voter, and for each of those sources. */
+    @Test
+    void everyFirstVoteNamesTheSameEventsWhicheverForkCameFirst() {
+        List<Event> roots = IntStream.of(0, 1, 2, 3, 4)
+                .mapToObj(root -> Events.make(Math.min(root, 3), 0, List.of(), root))
+                .toList();
+        List<Event> candidates = IntStream.range(0, 4)
+                .boxed()
+                .flatMap(creator -> everyEventOn(roots, creator))
+                .toList();
+        List<Event> voters = everyEventOn(candidates, 0).toList();
+
+        List<Set<Event>> panels = panelsOf(voters, roots, candidates);
+
+        assertThat(panels).isEqualTo(panelsOf(voters, roots.reversed(), candidates.reversed()));
+        assertThat(panels).isEqualTo(panelsOf(voters, roots.reversed(), candidates));
+        // Of the three honest seats there is one. With the forker, each of three members may have built on either fork.
+        assertThat(panels.stream().filter(panel -> !panel.isEmpty()))
+                .hasSize(1 + 3 * 8)
+                .doesNotHaveDuplicates();
+    }
+
+    private static Stream<Event> everyEventOn(List<Event> below, int creator) {
+        Stream<List<EventRef>> choices = Stream.of(List.of());
+        for (List<Event> forks :
+                below.stream().collect(groupingBy(Event::creator)).values()) {
+            choices = choices.flatMap(chosen -> Stream.concat(
+                    Stream.of(chosen),
+                    forks.stream()
+                            .map(fork -> Stream.concat(chosen.stream(), Stream.of(fork.ref()))
+                                    .toList())));
+        }
+        return choices.filter(sources -> sources.size() >= 3)
+                .map(sources -> Events.make(creator, below.getFirst().round() + 1, sources, 0));
+    }
+
+    private static List<Set<Event>> panelsOf(List<Event> voters, List<Event> roots, List<Event> candidates) {
+        var rounds = new Rounds(4);
+        Stream.concat(roots.stream(), candidates.stream()).forEach(event -> admit(event, rounds));
+        return voters.stream()
+                .map(voter -> FirstVote.PANEL_OR_JUDGE.of(admit(voter, rounds), rounds.get(1), 3).panel().stream()
+                        .mapToObj(cell -> rounds.get(1).at(cell).event())
+                        .collect(toSet()))
+                .toList();
+    }
+
+    private static Vertex admit(Event event, Rounds rounds) {
+        return rounds.add(event, requireNonNull(Ancestry.of(event, rounds)));
+    }
+
     private record Search(int seats, Rules rules) {
         int liars() {
             return (seats - 1) / 3;
@@ -46,7 +103,8 @@ class EveryElectionTest {
         }
 
         Set<State> run() {
-            List<Vote> firstChoices = List.of(new Vote(0, false), new Vote(1, false), new Vote(2, false));
+            // With forks and panels, there can be more candidates than seats.
+            List<Vote> firstChoices = List.of(new Vote(0, false), new Vote(1, false), new Vote(3 * seats, false));
             var met = new HashSet<>(rounds(1, firstChoices, OptionalInt.empty()).toList());
             for (var open = new ArrayDeque<>(met); !open.isEmpty(); ) {
                 State state = open.pop();

@@ -38,8 +38,16 @@ final class GossipNetwork {
         LATE_DECISION,
         DECISION_AFTER_A_DRAW,
         RIGHT_FORECAST,
-        EVERY_LINE_OF_THE_VOTE
+        EVERY_LINE_OF_THE_VOTE,
+        PANEL_ELECTED,
+        PANEL_WITH_A_FORK,
+        PANEL_DECIDED_LATE,
+        PANEL_AFTER_A_JUMP,
+        JUDGE_ALONE_AFTER_A_PANEL
     }
+
+    /** @param sparesNoSeat whether as many creators as may be are asleep, and others now and then. They may all be honest */
+    record Setting(FirstVote firstVote, boolean sparesNoSeat, boolean asksTwin) {}
 
     private static final int MIN_ROUNDS = 3;
     private static final int STUCK_STEPS_PER_CREATOR = 2_000;
@@ -54,6 +62,8 @@ final class GossipNetwork {
     private final Random ticketDice;
     private final double ticketShare;
     private final boolean asksTwin;
+    private final boolean sparesNoSeat;
+    private final List<Integer> creators = new ArrayList<>();
     private final Twin twin;
     private final List<Node> nodes = new ArrayList<>();
     private final Set<EventRef> junk = new HashSet<>();
@@ -62,19 +72,19 @@ final class GossipNetwork {
     private final int syncsPerEvent;
     private final double lying;
 
-    GossipNetwork(long seed, int rosterSize, boolean asksTwin) {
+    GossipNetwork(long seed, int rosterSize, Setting setting) {
         this.random = new Random(seed * 7919);
         this.ticketDice = new Random(~seed * 7919);
         this.ticketShare = ticketDice.nextDouble();
         this.rosterSize = rosterSize;
-        this.asksTwin = asksTwin;
-        rules = new Rules(1 + random.nextInt(6), 3 + random.nextInt(4), 2);
+        this.asksTwin = setting.asksTwin;
+        this.sparesNoSeat = setting.sparesNoSeat;
+        rules = new Rules(1 + random.nextInt(6), 3 + random.nextInt(4), 2, setting.firstVote);
         twin = new Twin(rosterSize, rules);
         supermajority = Rules.supermajorityOf(rosterSize);
         mostSources = random.nextBoolean() ? supermajority : rosterSize;
         syncsPerEvent = 1 + random.nextInt(3);
         lying = pick(List.of(0.0, 0.1, 0.4));
-        var creators = new ArrayList<Integer>();
         for (int creator = 0; creator < rosterSize; creator++) {
             creators.add(creator);
         }
@@ -95,7 +105,13 @@ final class GossipNetwork {
                 boolean split = random.nextBoolean();
                 nodes.forEach(node -> node.side = !split ? 0 : node.lies ? node.face : random.nextInt(2));
             }
-            pick(nodes).step();
+            if (sparesNoSeat && random.nextInt(30 * rosterSize) == 0) {
+                Collections.shuffle(creators, random);
+            }
+            Node node = pick(nodes);
+            if (!sparesNoSeat || creators.indexOf(node.creator) < supermajority || chance(0.02)) {
+                node.step();
+            }
         }
         checkHistory();
         nodes.forEach(Node::checkReplay);
@@ -114,6 +130,7 @@ final class GossipNetwork {
         var slots = new HashSet<Long>();
         for (OrderedRound round : agreed) {
             note(Seen.ORDERED_ROUND, 1);
+            notePanelOf(round);
             for (Event event : round.events()) {
                 ordered.add(event.ref());
                 assertTrue(slots.add(event.ref().packedSlot()), "a slot is ordered once");
@@ -129,6 +146,25 @@ final class GossipNetwork {
             assertEquals(twin.order().stream().limit(agreed.size()).toList(), agreed);
             note(Seen.EVERY_LINE_OF_THE_VOTE, twin.linesUsed.size() == Twin.Line.values().length ? 1 : 0);
         }
+    }
+
+    private static List<Event> panelOf(OrderedRound round) {
+        return round.events().stream()
+                .filter(event -> event.round() == round.round())
+                .toList();
+    }
+
+    private void notePanelOf(OrderedRound round) {
+        List<Event> panel = panelOf(round);
+        assertTrue(panel.isEmpty() || panel.size() == supermajority, "a panel is ordered whole");
+        boolean hasAFork = panel.stream()
+                .anyMatch(member ->
+                        made.stream().anyMatch(other -> other.slot().equals(member.slot()) && !other.equals(member)));
+        boolean followsAPanel = round.round() > 0
+                && !panelOf(agreed.get((int) round.round() - 1)).isEmpty();
+        note(Seen.PANEL_ELECTED, panel.isEmpty() ? 0 : 1);
+        note(Seen.PANEL_WITH_A_FORK, hasAFork ? 1 : 0);
+        note(Seen.JUDGE_ALONE_AFTER_A_PANEL, panel.isEmpty() && followsAPanel ? 1 : 0);
     }
 
     private void note(Seen what, long times) {
@@ -256,6 +292,9 @@ final class GossipNetwork {
                 note(Seen.DECISION_AFTER_A_DRAW, graph.wasDrawn(round.round()) ? 1 : 0);
                 assertEquals(agreed.get((int) round.round()), round, "two nodes order differently");
                 note(Seen.ROUND_ORDERED_AFTER_A_JUMP, jumped ? 1 : 0);
+                boolean isPanel = !panelOf(round).isEmpty();
+                note(Seen.PANEL_AFTER_A_JUMP, isPanel && jumped ? 1 : 0);
+                note(Seen.PANEL_DECIDED_LATE, isPanel && graph.wasDecidedLate(round.round()) ? 1 : 0);
                 jumped = false;
                 checkForecast(round);
             }

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
  * decided 2
  * judge 1: a1
  * orders 1: a0 b0                        in any order
+ * likely a0 b0                           the same for the forecast of the lowest undecided round
  * </pre>
  */
 final class GraphScript {
@@ -81,6 +82,9 @@ final class GraphScript {
             case "judge" ->
                 assertThat(namesOf(graph.judgeOf(number(words, 1)).stream().toList()))
                         .isEqualTo(names);
+            case "likely" ->
+                assertThat(namesOf(graph.takeLikely().orElseThrow().events()))
+                        .containsExactlyInAnyOrderElementsOf(words.subList(1, words.size()));
             case "orders" ->
                 assertThat(namesOf(ordered.get((long) number(words, 1)).events()))
                         .containsExactlyInAnyOrderElementsOf(names);

@@ -79,7 +79,7 @@ final class PlayedGraph {
         this.keys = keys;
         this.ordered = ordered;
         roundMillis = Math.max(Pace.usualEventMillis(roster.size()), journeyMillis(0, Sites.COUNT - 1));
-        graph = new Hashgraph(roster.size(), Rules.standard(roster.size()));
+        graph = new Hashgraph(roster.size(), Rules.standard(roster.size()).under(roster));
         recent = Stream.<Deque<Made>>generate(ArrayDeque::new)
                 .limit(roster.size())
                 .toList();

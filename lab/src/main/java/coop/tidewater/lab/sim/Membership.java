@@ -45,6 +45,6 @@ record Membership(int founders, Genesis.Discipline discipline, List<Motion> moti
     }
 
     static Membership of(int nodes, Genesis.Discipline discipline) {
-        return new Membership(nodes, discipline, List.of());
+        return new Membership(nodes, discipline, List.of(), Version.newest());
     }
 }

@@ -1,7 +1,6 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.store.NodeLedger;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.roster.Roster;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** The co-ops' operators. They propose, approve and enact the plan's motions, as ordinary clients of the network. */
 final class Operators {
     private static final String NEW_ADDRESS = "elsewhere:9700";
-    private static final Change.Upgrade UPGRADE = new Change.Upgrade(Version.oldest() + 1, 0);
 
     private final World world;
     private final ArrayDeque<Membership.Motion> motions;
@@ -104,16 +102,17 @@ final class Operators {
 
     /** What is tried is the change of epoch, the restarts, and a node that is restarted just after it. */
     private void upgrade(Machine leftBehind, NodeLedger ledger) {
+        var upgrade = new Change.Upgrade(world.plan().membership().foundingVersion() + 1, 0);
         Optional<Machine> next = world.honestMachines().stream()
-                .filter(machine -> machine.id() != leftBehind.id() && machine.newestVersion() < UPGRADE.version())
+                .filter(machine -> machine.id() != leftBehind.id() && machine.newestVersion() < upgrade.version())
                 .findFirst();
         if (next.isPresent()) {
-            next.get().install(UPGRADE.version());
-        } else if (ledger.governance().roster().version() < UPGRADE.version()) {
-            vote(UPGRADE, ledger.governance(), ledger.certified().timeMillis());
-        } else if (leftBehind.hasReached(UPGRADE.version())
+            next.get().install(upgrade.version());
+        } else if (ledger.governance().roster().version() < upgrade.version()) {
+            vote(upgrade, ledger.governance(), ledger.certified().timeMillis());
+        } else if (leftBehind.hasReached(upgrade.version())
                 || ledger.governance().roster().creatorOf(leftBehind.id()) < 0) {
-            leftBehind.install(UPGRADE.version());
+            leftBehind.install(upgrade.version());
             motions.remove();
         }
     }

@@ -69,7 +69,7 @@ record LiveEngine(Ledger ledger) implements Engine {
     /** One graph takes all the logs. A decided round raises its floor as a certificate would, which may let more events in. */
     private List<OrderedRound> decide(List<Event> events, Committee committee) {
         Roster roster = committee.roster();
-        var graph = new Hashgraph(roster.size(), Rules.standard(roster.size()));
+        var graph = new Hashgraph(roster.size(), Rules.standard(roster.size()).under(roster));
         var decided = new ArrayList<OrderedRound>();
         var waiting = new ArrayList<>(events);
         waiting.removeIf(event -> !event.epochId().equals(committee.id()));

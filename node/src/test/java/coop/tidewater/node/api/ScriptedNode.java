@@ -414,7 +414,7 @@ final class ScriptedNode implements Host, AutoCloseable {
     @Override
     public CompletableFuture<GraphSnapshot> graphSnapshot() {
         var graph = new Hashgraph(
-                ledger.roster().size(), Rules.standard(ledger.roster().size()));
+                ledger.roster().size(), Rules.standard(ledger.roster().size()).under(ledger.roster()));
         graph.add(Event.create(
                 network,
                 EpochId.first(network),

@@ -11,6 +11,7 @@ import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Event;
@@ -28,6 +29,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Node 2 has lost its disk. Nodes 0 and 1 have decided round 0 with the liar's firm vote, and have signed its
@@ -39,12 +42,13 @@ class ForkedVoterInARescueTest {
     private final List<NodeKeys> keys =
             Stream.generate(NodeKeys::generate).limit(4).toList();
     private final MemoryStore store = new MemoryStore();
-    private final Genesis genesis = found();
+    private Genesis genesis;
     private final Hashgraph signersGraph = new Hashgraph(4, Rules.standard(4));
     private final List<Event> signersLog = new ArrayList<>();
 
     @Test
     void aBlockThatAnHonestLogDecidesIsSavedWhateverIsOfferedBeforeIt() {
+        genesis = found(Version.newest());
         Event[] candidates = {admit(0, 0), admit(1, 0), admit(LIAR, 0)};
         Event lostNodes = admit(2, 0);
         Event[] choosers = {admit(0, 1, candidates), admit(1, 1, candidates), admit(LIAR, 1, candidates)};
@@ -58,25 +62,38 @@ class ForkedVoterInARescueTest {
         remains.add(offerOf(List.of(dissenter, wavering)));
         remains.add(offerOf(signersLog));
 
+        assertThat(lastBlocksOf(remains)).as("that block, and the restart").hasSize(2);
+    }
+
+    /** Each event's clock shows its round. So a block's time shows whether it has ordered a panel. */
+    @ParameterizedTest
+    @CsvSource({"3, 0", "4, 1"})
+    void aRescueOrdersAsTheSignersVersionDid(int version, long newestOrderedRound) {
+        genesis = found(version);
+        Event[] tips = {};
+        for (int round = 0; round <= 3; round++) {
+            tips = new Event[] {admit(0, round, tips), admit(1, round, tips), admit(LIAR, round, tips)};
+        }
+        var remains = new Remains(genesis);
+        remains.add(offerOf(signersLog));
+
+        assertThat(lastBlocksOf(remains).get(1).header().timeMillis()).isEqualTo(newestOrderedRound);
+    }
+
+    private List<LastBlocks.Uncertified> lastBlocksOf(Remains remains) {
         try (Ledger ledger = Ledger.open(genesis, store)) {
-            assertThat(new LastBlocks(
-                                    new StoppedLedger(() -> new LiveEngine(ledger)),
-                                    remains,
-                                    Hash.ZERO,
-                                    Optional.empty())
-                            .derive())
-                    .as("that block, and the restart")
-                    .hasSize(2);
+            return new LastBlocks(new StoppedLedger(() -> new LiveEngine(ledger)), remains, Hash.ZERO, Optional.empty())
+                    .derive();
         }
     }
 
-    private Genesis found() {
+    private Genesis found(int version) {
         var seats = IntStream.range(0, 4)
                 .mapToObj(id -> keys.get(id).seat(id, SigningKey.generate().publicKey(), Address.loopback(9700 + id)))
                 .toList();
         try (var founding = Founding.inStore(store, 0)) {
             founding.addAccount(Account.member(SigningKey.generate().publicKey(), 1, 1));
-            return founding.finish("test", new Roster(0, seats), Genesis.Discipline.STANDARD);
+            return founding.finish("test", new Roster(0, version, seats), Genesis.Discipline.STANDARD);
         }
     }
 
@@ -87,7 +104,7 @@ class ForkedVoterInARescueTest {
                         .sorted(Comparator.comparing(parent -> parent.creator() != creator))
                         .map(Event::ref)
                         .toList(),
-                0);
+                round);
         assertThat(signersGraph.add(event)).isEqualTo(Admission.ADDED);
         signersLog.add(event);
         return event;

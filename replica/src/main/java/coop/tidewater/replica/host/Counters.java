@@ -21,6 +21,7 @@ public final class Counters {
         TICKETS_FORGED,
         ROUNDS_DECIDED,
         ROUNDS_DECIDED_LATE,
+        ROUNDS_WITH_A_PANEL,
         ROUNDS_DRAWN,
         FORKERS_FOUND,
         ACCOMPLICES_SHUNNED,

@@ -42,7 +42,7 @@ public record ReplicaSettings(
     }
 
     public Rules rulesOf(Roster roster) {
-        return rules.apply(roster.size());
+        return rules.apply(roster.size()).under(roster);
     }
 
     public Pace paceOf(Roster roster) {

@@ -1,0 +1,41 @@
+package coop.tidewater.hashgraph;
+
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** What an event votes for in the election of its sources' round. Any rule is safe that reads only the voter's ancestors in that round. */
+public enum FirstVote {
+    /** The rule up to version 3. */
+    JUDGE {
+        @Override
+        Slate of(Vertex voter, Round candidates, int supermajority) {
+            return Slate.alone(voter.ancestry().firstChoice());
+        }
+    },
+
+    /**
+     * While no seat is spare everybody has the same sources, and can vote for them all, which orders them a round sooner. One source that
+     * has heard of another creator is enough to expect that voters differ, and a judge alone is then what they can agree on.
+     */
+    PANEL_OR_JUDGE {
+        @Override
+        Slate of(Vertex voter, Round candidates, int supermajority) {
+            Ancestry ancestry = voter.ancestry();
+            BitSet creators = ancestry.sourceCreators();
+            boolean isNoSeatSpare = creators.cardinality() == supermajority
+                    && Arrays.stream(ancestry.sources())
+                            .allMatch(source -> candidates
+                                    .at(source)
+                                    .ancestry()
+                                    .sourceCreators()
+                                    .equals(creators));
+            var panel = new BitSet(0);
+            if (isNoSeatSpare) {
+                ancestry.addSourcesTo(panel);
+            }
+            return new Slate(ancestry.firstChoice(), panel);
+        }
+    };
+
+    abstract Slate of(Vertex voter, Round candidates, int supermajority);
+}
