@@ -130,6 +130,12 @@ groups:
         annotations:
           summary: "Proposal {{ $labels.proposal }} ({{ $labels.change }}) needs {{ $value }} more approvals, and lacks yours. 'commons status' says what it would change."
 
+      - alert: CommonsYourProxyHasApproved
+        expr: commons_proposal_approvals_lacking{approved_here="by proxy"}
+        labels: {severity: warn}
+        annotations:
+          summary: "Your proxy has approved proposal {{ $labels.proposal }} ({{ $labels.change }}). That counts as your vote after your waiting time, unless you run 'commons roster object {{ $labels.proposal }}'."
+
       - alert: CommonsProposalIsCarried
         expr: commons_proposal_approvals_lacking == 0
         for: 10m

@@ -219,6 +219,7 @@ const WireOperation = union({
   setFrozen: [16, { account: varint, frozen: flag }],
   payBatch: [17, batch],
   setPublicAddress: [18, { address: publicAddress }],
+  nameProxy: [112, { holder: varint, waitSeconds: varint }],
   withdrawApproval: [50, { proposal: varint }],
   move: [51, { address: text }],
   legacyAttest: [40, { held: Reach }],

@@ -64,7 +64,7 @@ export {
 export { Client, type ClientOptions, MAX_AGE_MILLIS } from "./client.ts";
 export { ClosedSpace, type Legibility, MAX_SEALED_BYTES, MAX_SEALINGS, type Opened } from "./closed/closed-space.ts";
 export { hasPaidMonth } from "./collected.ts";
-export { approvalsNeeded, type Council, councilOf, deadlineOf, PROPOSAL_LIFE_MILLIS } from "./council.ts";
+export { approvalsNeeded, type Council, councilOf, deadlineOf, PROPOSAL_LIFE_MILLIS, votesFor } from "./council.ts";
 export { favourQuickStart, type Signer, SigningKey } from "./crypto.ts";
 export { type Ending, settle } from "./deadline.ts";
 export { type Debt, isSameDebt } from "./debt.ts";

@@ -8,6 +8,7 @@ import {
   queries,
   type Reading,
   type SingleChange,
+  votesFor,
 } from "../../src/index.ts";
 import type { Connection } from "../connection.ts";
 import { Card, useWatched } from "../parts.tsx";
@@ -35,15 +36,15 @@ export function Proposals({ connection, council, now }: { connection: Connection
     <Card title="Open proposals">
       <ul>
         {open.map((proposal) => {
-          const { number, proposerSeatId, time, change, approvers } = proposal;
+          const { number, proposerSeatId, time, change } = proposal;
           const deadline = deadlineOf(proposal, now);
           return (
             <li key={number}>
               {partsOf(change).map((part, place) => (
                 <ProposedChange key={place} connection={connection} change={part} />
               ))}
-              Proposal {String(number)}, by co-op {String(proposerSeatId)}, has {approvers.length} of the{" "}
-              {approvalsNeeded(council, proposal, now)} approvals that it needs
+              Proposal {String(number)}, by co-op {String(proposerSeatId)}, has {votesFor(council, proposal, now)} of
+              the {approvalsNeeded(council, proposal, now)} approvals that it needs
               {deadline !== undefined && ` before ${when(deadline)}`}. It lapses on {when(time + PROPOSAL_LIFE_MILLIS)}.
               {change.kind === "bundle" && change.reason && (
                 <>

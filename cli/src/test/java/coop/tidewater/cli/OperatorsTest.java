@@ -147,6 +147,26 @@ class OperatorsTest {
         assertThat(succeeds("coop2", "status --coop 4")).contains("200.0 MB of memory", "5,000");
     }
 
+    @Test
+    void aBudgetPassesByProxyWhileOneSeatObjectsInTime() throws Exception {
+        found();
+        succeeds("coop2", "roster proxy 0 --wait 5" + AS_OPERATOR);
+        succeeds("coop3", "roster proxy 1" + AS_OPERATOR);
+        succeeds("coop1", "roster budgets posts 200" + AS_OPERATOR);
+        assertThat(succeeds("coop1", "roster show"))
+                .contains("to co-op 1, with 3 days to object", "Unless they object, [3] follow by proxy");
+        succeeds("coop3", "roster object 0" + AS_OPERATOR);
+        assertThat(succeeds("coop0", "roster approve 0" + AS_OPERATOR)).contains("Against it: [3]");
+        while (!metricsOf(2).contains("approved_here=\"by proxy\",change=\"scale budgets\",proposal=\"0\"} 0.0")) {
+            Thread.sleep(100);
+        }
+
+        succeeds("coop3", "roster enact 0" + AS_OPERATOR);
+
+        succeeds("coop3", "roster proxy none" + AS_OPERATOR);
+        assertThat(succeeds("coop3", "roster show")).doesNotContain("Proposal", "to co-op 1");
+    }
+
     private String metricsOf(int id) throws IOException {
         try (var answer = URI.create("http://" + api(id) + "/metrics").toURL().openStream()) {
             return new String(answer.readAllBytes(), StandardCharsets.UTF_8);

@@ -13,7 +13,9 @@ import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Proposal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The open proposals, in plain words and with what each would change. */
@@ -59,14 +61,31 @@ record Agenda(Session session, CouncilState council) {
     }
 
     String standingOf(Proposal proposal) {
-        return "It has %d of the %d approvals that it needs, from %s. %s"
-                .formatted(
-                        proposal.approvers().size(),
-                        proposal.approvalsNeeded(council.roster(), nowMillis()),
-                        proposal.approvers(),
-                        isCarried(proposal)
-                                ? "Any operator can carry it out: commons roster enact " + proposal.number()
-                                : "It lapses at " + Words.time(proposal.timeMillis() + Proposal.LIFETIME_MILLIS) + ".");
+        Map<Boolean, List<CouncilState.ByProxy>> byProxy = council.castByProxy(proposal).stream()
+                .collect(Collectors.groupingBy(vote -> vote.dueMillis() <= nowMillis()));
+        List<CouncilState.ByProxy> due = byProxy.getOrDefault(true, List.of());
+        List<CouncilState.ByProxy> coming = byProxy.getOrDefault(false, List.of());
+        List<Integer> objectors =
+                council.details().proxyVotesOn(proposal.number()).objectors();
+        return "It has %d of the %d approvals that it needs, from %s"
+                        .formatted(
+                                council.votesFor(proposal, nowMillis()),
+                                proposal.approvalsNeeded(council.roster(), nowMillis()),
+                                proposal.approvers())
+                + (due.isEmpty() ? ". " : ", and by proxy from " + seatsOf(due) + ". ")
+                + (coming.isEmpty()
+                        ? ""
+                        : "Unless they object, " + seatsOf(coming) + " follow by proxy, the first at "
+                                + Words.time(coming.getFirst().dueMillis()) + " and the last at "
+                                + Words.time(coming.getLast().dueMillis()) + ". ")
+                + (objectors.isEmpty() ? "" : "Against it: " + objectors + ". ")
+                + (isCarried(proposal)
+                        ? "Any operator can carry it out: commons roster enact " + proposal.number()
+                        : "It lapses at " + Words.time(proposal.timeMillis() + Proposal.LIFETIME_MILLIS) + ".");
+    }
+
+    private static List<Integer> seatsOf(List<CouncilState.ByProxy> votes) {
+        return votes.stream().map(CouncilState.ByProxy::seat).toList();
     }
 
     /** @param size of the roster, after the proposal's earlier changes */

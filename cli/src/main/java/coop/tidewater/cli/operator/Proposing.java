@@ -1,10 +1,7 @@
 package coop.tidewater.cli.operator;
 
-import static coop.tidewater.protocol.wire.MalformedException.require;
-
 import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.user.Session;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.state.Change;
 import java.io.IOException;
@@ -48,10 +45,9 @@ final class Proposing {
             }
         }
         Change change = Change.of(parts, reason.strip());
-        require(
-                !(change instanceof Change.Bundle)
-                        || session.governance().roster().version() >= Version.FOURTH,
-                "a reason or a list of changes needs version 4 of the protocol, which the network has not started");
+        if (change instanceof Change.Bundle) {
+            session.governanceOfVersion4("a reason or a list of changes");
+        }
         return change;
     }
 }

@@ -18,6 +18,7 @@ import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
@@ -66,6 +67,11 @@ public final class RosterCommands {
                     .publicOperators()
                     .forEach(operator ->
                             home.say("Members reach node " + operator.seat() + " at " + operator.publicAddress()));
+            council.details()
+                    .proxies()
+                    .forEach(proxy ->
+                            home.say("Co-op " + proxy.seat() + " leaves budgets and ceilings to co-op " + proxy.holder()
+                                    + ", with " + Words.span(Duration.ofSeconds(proxy.waitSeconds())) + " to object."));
             new Agenda(session, council).lines().forEach(home::say);
             governance
                     .convictions()
@@ -260,7 +266,35 @@ public final class RosterCommands {
                         + ". Install the new release first, or name your node with --node");
     }
 
-    @Command(name = "withdraw", description = "Take back your approval of a proposal that is still open.")
+    @Command(
+            name = "proxy",
+            description =
+                    "Let another operator's approval of a budget or a ceiling count as yours, unless you object in time.")
+    void proxy(
+            @Mixin Acting acting,
+            @Parameters(paramLabel = "ID|none", description = "None revokes it, also for the open proposals.")
+                    String holder,
+            @Option(
+                            names = "--wait",
+                            paramLabel = "SECONDS",
+                            defaultValue = "259200",
+                            description = "Your time to object, after each such approval (default: three days).")
+                    int waitSeconds)
+            throws IOException {
+        require(holder.matches("none|[0-9]{1,5}"), "a proxy is a co-op's number, or none");
+        acting.perform(session -> {
+            Governance governance = session.governanceOfVersion4("a proxy");
+            int own = governance
+                    .seatOperatedBy(session.accountOf(acting.key()))
+                    .orElseThrow(() -> new CommandException(Verdict.NOT_AN_OPERATOR.reason()));
+            return new Operation.NameProxy(holder.equals("none") ? own : Integer.parseInt(holder), waitSeconds);
+        });
+    }
+
+    @Command(
+            name = "withdraw",
+            aliases = "object",
+            description = "Take back your approval of an open proposal, or keep your proxy's from counting for you.")
     void withdraw(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
         acting.perform(new Operation.WithdrawApproval(proposal));
     }
@@ -297,7 +331,8 @@ public final class RosterCommands {
 
     @Command(
             name = "enact",
-            description = "Carry out a proposal that came to have enough approvals in another way, as by its deadline.")
+            description =
+                    "Carry out a proposal that came to have enough approvals in another way, as by proxies or its deadline.")
     void enact(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
         acting.perform(session ->
                 new Operation.Enact(proposal, proposalOf(session, proposal).change()));

@@ -209,7 +209,11 @@ public final class Words {
                         : "gives its node the public address " + address;
             case Operation.Move(String address) ->
                 address.equals(Seat.NO_ADDRESS) ? "says that its node takes no calls" : "moves its node to " + address;
-            case Operation.WithdrawApproval(long proposal) -> "withdraws its approval of proposal " + proposal;
+            case Operation.WithdrawApproval(long proposal) ->
+                "withdraws or withholds its approval of proposal " + proposal;
+            case Operation.NameProxy(int holder, int waitSeconds) ->
+                "leaves its votes on budgets and ceilings to co-op " + holder + ", with "
+                        + span(Duration.ofSeconds(waitSeconds)) + " to object";
             case Operation.DismissSteward dismiss -> "dismisses the steward " + AccountName.of(dismiss.account());
             case Operation.SetFrozen set -> (set.frozen() ? "freezes " : "unfreezes ") + AccountName.of(set.account());
         };
@@ -381,7 +385,7 @@ public final class Words {
                 + (age.isNegative() && age.abs().toSeconds() > 0 ? " ahead of this device's clock" : " ago");
     }
 
-    static String span(Duration size) {
+    public static String span(Duration size) {
         return size.toDays() >= 2
                 ? size.toDays() + " days"
                 : size.toHours() >= 2

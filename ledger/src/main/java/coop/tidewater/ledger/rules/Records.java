@@ -72,11 +72,9 @@ public interface Records {
 
     void setGovernance(Governance changed);
 
-    /** In block time. */
     default CouncilState council() {
         return new CouncilState(
-                governance(),
-                table(StateTable.COUNCIL).get(0).map(runningTime()::inBlockTime).orElse(CouncilRecord.EMPTY));
+                governance(), table(StateTable.COUNCIL).get(0).orElse(CouncilRecord.EMPTY), runningTime());
     }
 
     default void changeCouncil(UnaryOperator<CouncilRecord> change) {
@@ -87,9 +85,9 @@ public interface Records {
         }
         Array<CouncilRecord> table = table(StateTable.COUNCIL);
         if (table.count() == 0) {
-            table.add(runningTime().toStore(after));
+            table.add(after);
         } else {
-            table.set(0, runningTime().toStore(after));
+            table.set(0, after);
         }
     }
 

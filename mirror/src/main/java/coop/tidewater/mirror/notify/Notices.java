@@ -71,7 +71,7 @@ public final class Notices implements AutoCloseable {
                         "due", Instant.ofEpochMilli(pending.dueMillis()).toString()));
     }
 
-    /** Tells the operator of each new proposal, and of its end. Only a co-op's mirror is given all of those. */
+    /** Tells the operator of each new proposal, of its end, and of each approval that may be its proxy's. Only a co-op's mirror is given all of those. */
     public void ofVotes(LedgerFeed.Entry entry) {
         Outcome outcome = entry.leaf().outcome();
         if (!outcome.succeeded() || !(entry.leaf().transaction() instanceof Action action)) {
@@ -85,6 +85,13 @@ public final class Notices implements AutoCloseable {
                                 .put("proposal", outcome.created().orElseThrow()));
             case Operation.Enact(long number, Change change) ->
                 describe(change, event("enacted", entry.position()).put("proposal", number));
+            case Operation.Approve(long number, Change change)
+            when change.isRoutine() ->
+                describe(
+                        change,
+                        event("approval", entry.position())
+                                .put("proposal", number)
+                                .put("account", AccountName.of(action.signer())));
             default -> {}
         }
     }

@@ -26,11 +26,25 @@ record ProposalMetrics(int seat, Ledger ledger) {
                         council.votesLacking(proposal, nowMillis()),
                         String.valueOf(proposal.number()),
                         proposal.change().title(),
-                        String.valueOf(proposal.approvers().contains(seat)));
+                        stanceOn(proposal, council));
             }
         } catch (NotHeldException noStateYet) {
             // It knows of no proposal.
         }
+    }
+
+    private String stanceOn(Proposal proposal, CouncilState council) {
+        if (proposal.approvers().contains(seat)) {
+            return "true";
+        }
+        if (council.details().proxyVotesOn(proposal.number()).objectors().contains(seat)) {
+            return "objected";
+        }
+        return council.details()
+                .proxyOf(seat)
+                .filter(_ -> proposal.change().isRoutine())
+                .map(proxy -> proposal.approvers().contains(proxy.holder()) ? "by proxy" : "left to proxy")
+                .orElse("false");
     }
 
     private long nowMillis() {

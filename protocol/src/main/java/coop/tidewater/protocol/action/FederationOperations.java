@@ -11,6 +11,7 @@ import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Proxy;
 import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;
@@ -78,7 +79,7 @@ public sealed interface FederationOperations permits Operation {
         }
     }
 
-    /** An operator takes an approval back. A proposal that is left with none is closed. */
+    /** An operator takes an approval back. Its proxy does not count there either. A proposal that is left with none is closed. */
     record WithdrawApproval(long proposal) implements OfFederation {
         static final Kind KIND =
                 new Kind(50, in -> new WithdrawApproval(in.varint()), Funding.ESSENTIAL, Retry.SETS, Creates.NOTHING);
@@ -91,6 +92,33 @@ public sealed interface FederationOperations permits Operation {
         @Override
         public void encodeFields(Encoder out) {
             out.varint(proposal);
+        }
+    }
+
+    /** An operator names its {@link Proxy}, in place of any earlier one. Naming its own seat leaves it with none. */
+    record NameProxy(int holder, int waitSeconds) implements OfFederation {
+        static final Kind KIND = new Kind(
+                112,
+                in -> new NameProxy(in.varint(Seat.MAX_ID), in.varint(Proxy.MAX_WAIT_SECONDS)),
+                Funding.ESSENTIAL,
+                Retry.SETS,
+                Creates.NOTHING);
+
+        public NameProxy {
+            require(holder >= 0 && holder <= Seat.MAX_ID, "no seat can have that id");
+            require(
+                    waitSeconds >= 1 && waitSeconds <= Proxy.MAX_WAIT_SECONDS,
+                    "the time to object is from 1 second to 29 days");
+        }
+
+        @Override
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.varint(holder).varint(waitSeconds);
         }
     }
 

@@ -145,7 +145,7 @@ public sealed interface Operation
     }
 
     sealed interface OfFederation extends Operation
-            permits Attest, LegacyAttest, Propose, Approve, Enact, WithdrawApproval, Move, SetPublicAddress {
+            permits Attest, LegacyAttest, Propose, Approve, Enact, WithdrawApproval, Move, SetPublicAddress, NameProxy {
         @Override
         default Subject subject(long signer) {
             return Subject.FEDERATION;
@@ -204,6 +204,7 @@ public sealed interface Operation
                 SetFrozen.KIND,
                 PayBatch.KIND,
                 SetPublicAddress.KIND,
+                NameProxy.KIND,
                 AddKey.KIND,
                 NameReader.KIND,
                 Vote.KIND,

@@ -102,10 +102,7 @@ final class ProofReader {
     Optional<CouncilState> council() {
         return governance()
                 .map(governance -> new CouncilState(
-                        governance,
-                        next(StateTable.COUNCIL, 0)
-                                .map(runningTime::inBlockTime)
-                                .orElse(CouncilRecord.EMPTY)));
+                        governance, next(StateTable.COUNCIL, 0).orElse(CouncilRecord.EMPTY), runningTime));
     }
 
     Optional<Post> postRecord(long number) {

@@ -32,6 +32,13 @@ public sealed interface Change {
         return "";
     }
 
+    /** Whether it touches only budgets and ceilings, so that a {@link Proxy} can vote for it. */
+    default boolean isRoutine() {
+        return parts().stream()
+                .allMatch(part ->
+                        part instanceof SetBudget || part instanceof ScaleBudgets || part instanceof SetCeiling);
+    }
+
     /** Its kinds, as in "admit, set budget". */
     default String title() {
         return parts().stream()

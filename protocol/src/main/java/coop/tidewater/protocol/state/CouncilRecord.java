@@ -6,21 +6,49 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.Max;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What version 4 adds to the {@link Governance}. It is a record of its own, since older programs read that one before they pay, and must
  * still be able to.
  *
  * @param bundles the proposals whose change is a {@link Change.Bundle}
+ * @param proxies of seated operators only, and one for each at most
+ * @param proxyVotes of open proposals
  */
 public record CouncilRecord(
         @Max(Roster.MAX_SEATS * Proposal.MAX_OPEN_PER_OPERATOR)
-        List<Proposal> bundles) implements StateRecord {
-    public static final CouncilRecord EMPTY = new CouncilRecord(List.of());
+        List<Proposal> bundles,
+
+        @Max(Roster.MAX_SEATS) List<Proxy> proxies,
+
+        @Max(Roster.MAX_SEATS * Proposal.MAX_OPEN_PER_OPERATOR)
+        List<ProxyVotes> proxyVotes)
+        implements StateRecord {
+    public static final CouncilRecord EMPTY = new CouncilRecord(List.of(), List.of(), List.of());
     private static final Codec<CouncilRecord> CODEC = Codec.of(CouncilRecord.class);
 
+    public Optional<Proxy> proxyOf(int seat) {
+        return proxies.stream().filter(proxy -> proxy.seat() == seat).findFirst();
+    }
+
+    public ProxyVotes proxyVotesOn(long proposal) {
+        return proxyVotes.stream()
+                .filter(votes -> votes.proposal() == proposal)
+                .findFirst()
+                .orElse(ProxyVotes.none(proposal));
+    }
+
     public CouncilRecord withBundles(List<Proposal> changed) {
-        return new CouncilRecord(changed);
+        return new CouncilRecord(changed, proxies, proxyVotes);
+    }
+
+    public CouncilRecord withProxies(List<Proxy> changed) {
+        return new CouncilRecord(bundles, changed, proxyVotes);
+    }
+
+    public CouncilRecord withProxyVotes(List<ProxyVotes> changed) {
+        return new CouncilRecord(bundles, proxies, changed);
     }
 
     public static CouncilRecord decode(Decoder in) {

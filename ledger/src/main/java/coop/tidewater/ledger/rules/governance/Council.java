@@ -5,6 +5,7 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.access.Sanctions;
 import coop.tidewater.ledger.rules.payments.CreditRules;
 import coop.tidewater.ledger.rules.quotas.Meter;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.quota.Budget;
@@ -36,6 +37,7 @@ public final class Council {
     private final ArchiveRules archives;
     private final PeriodRules periods;
     private final Meter meter;
+    private final ProxyBook proxies;
     private final long timeMillis;
     private final Roster epochRoster;
 
@@ -51,6 +53,7 @@ public final class Council {
         this.sanctions = sanctions;
         this.records = records;
         this.meter = meter;
+        this.proxies = new ProxyBook(records, timeMillis);
         this.timeMillis = timeMillis;
         this.epochRoster = records.governance().roster();
     }
@@ -96,6 +99,7 @@ public final class Council {
             kept.remove(givenUp.get());
         }
         keep(kept.stream());
+        proxies.approved(seat, proposal);
         change(governance -> governance.withProposalCount(proposal.number() + 1));
         return Outcome.creating(proposal.number());
     }
@@ -117,17 +121,26 @@ public final class Council {
         if (!found.get().change().equals(change)) {
             return Outcome.of(Verdict.PROPOSAL_DIFFERS);
         }
+        if (!found.get().approvers().contains(seat)) {
+            proxies.approved(seat, found.get());
+        }
         keep(openProposals().map(proposal -> proposal.number() == number ? proposal.approvedBy(seat) : proposal));
         return Outcome.DONE;
     }
 
     public Outcome withdrawApproval(int seat, long number) {
-        if (find(number).isEmpty()) {
+        Optional<Proposal> found = find(number);
+        if (found.isEmpty()) {
             return Outcome.of(Verdict.NO_SUCH_PROPOSAL);
         }
+        proxies.objected(seat, found.get());
         keep(openProposals()
                 .map(proposal -> proposal.number() == number ? proposal.withoutApprovalOf(seat) : proposal));
         return Outcome.DONE;
+    }
+
+    public Outcome nameProxy(int seat, Operation.NameProxy named) {
+        return Outcome.of(proxies.name(seat, named));
     }
 
     public Outcome enact(long number, Change change) {
@@ -219,8 +232,9 @@ public final class Council {
         setSeats(seatsOtherThan(seat));
     }
 
-    /** Its approvals lapse, and so do its proposals unless another operator has approved them. */
+    /** Its approvals and proxies lapse, and so do its proposals unless another operator has approved them. */
     private void forgetOperator(int seat) {
+        proxies.forget(seat);
         keep(openProposals().map(proposal -> proposal.withoutApprovalOf(seat)));
     }
 
@@ -252,10 +266,12 @@ public final class Council {
     }
 
     private void keep(Stream<Proposal> proposals) {
-        Map<Boolean, List<Proposal>> byForm = proposals
-                .filter(proposal -> !proposal.approvers().isEmpty())
+        List<Proposal> kept =
+                proposals.filter(proposal -> !proposal.approvers().isEmpty()).toList();
+        Map<Boolean, List<Proposal>> byForm = kept.stream()
                 .collect(Collectors.partitioningBy(proposal -> proposal.change() instanceof Change.Bundle));
         change(governance -> governance.withProposals(byForm.getOrDefault(false, List.of())));
         records.changeCouncil(details -> details.withBundles(byForm.getOrDefault(true, List.of())));
+        proxies.keepOnly(kept);
     }
 }

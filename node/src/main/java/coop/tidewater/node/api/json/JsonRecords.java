@@ -279,7 +279,27 @@ final class JsonRecords {
 
     private static ObjectNode council(CouncilState council) {
         return governance(council.governance())
-                .set("proposals", Json.array(council.proposals(), JsonRecords::proposal));
+                .set(
+                        "proposals",
+                        Json.array(
+                                council.proposals(),
+                                proposal -> proposal(proposal)
+                                        .set(
+                                                "byProxy",
+                                                Json.array(
+                                                        council.castByProxy(proposal),
+                                                        vote -> Json.object()
+                                                                .put("seat", vote.seat())
+                                                                .put("holder", vote.holder())
+                                                                .put("countsFrom", Json.time(vote.dueMillis()))))))
+                .set(
+                        "proxies",
+                        Json.array(
+                                council.details().proxies(),
+                                proxy -> Json.object()
+                                        .put("seat", proxy.seat())
+                                        .put("holder", proxy.holder())
+                                        .put("waitSeconds", proxy.waitSeconds())));
     }
 
     private static ObjectNode archives(Archives archives, Roster roster) {
