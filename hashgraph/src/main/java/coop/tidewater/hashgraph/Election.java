@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Which {@link Slate} one round elects. Every later event votes, and its vote follows from its ancestors alone. */
+/** Which {@link Nominee} one round elects. Every later event votes, and its vote follows from its ancestors alone. */
 final class Election {
     /** @param distance how many rounds above the judge the voters were that decided it here */
-    record Verdict(Slate elected, int distance) {}
+    record Verdict(Nominee elected, int distance) {}
 
     private final long round;
     private final Rounds rounds;
@@ -21,9 +21,9 @@ final class Election {
     private final List<VotingRound> votes = new ArrayList<>();
 
     /** Those that have had a first vote. Later votes name them by their places here. */
-    private final List<Slate> candidates = new ArrayList<>();
+    private final List<Nominee> candidates = new ArrayList<>();
 
-    private final Map<Slate, Integer> places = new HashMap<>();
+    private final Map<Nominee, Integer> places = new HashMap<>();
 
     private Optional<Verdict> verdict = Optional.empty();
 
@@ -42,7 +42,7 @@ final class Election {
     }
 
     /** The winner unless somebody forks. It is usually known a round before the verdict. */
-    Optional<Slate> likely() {
+    Optional<Nominee> likely() {
         for (VotingRound voting : votes) {
             if (voting.likely().isPresent()) {
                 return Optional.of(candidates.get(voting.likely().getAsInt()));
@@ -75,7 +75,7 @@ final class Election {
         return votes.get(distance - 2).nextVote(ancestry.sources(), drawn);
     }
 
-    private int placeOf(Slate candidate) {
+    private int placeOf(Nominee candidate) {
         return places.computeIfAbsent(candidate, _ -> {
             candidates.add(candidate);
             return candidates.size() - 1;

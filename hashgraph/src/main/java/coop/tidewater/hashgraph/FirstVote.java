@@ -8,8 +8,8 @@ public enum FirstVote {
     /** The rule up to version 3. */
     JUDGE {
         @Override
-        Slate of(Vertex voter, Round candidates, int supermajority) {
-            return Slate.alone(voter.ancestry().firstChoice());
+        Nominee of(Vertex voter, Round candidates, int supermajority) {
+            return Nominee.alone(voter.ancestry().firstChoice());
         }
     },
 
@@ -19,7 +19,7 @@ public enum FirstVote {
      */
     PANEL_OR_JUDGE {
         @Override
-        Slate of(Vertex voter, Round candidates, int supermajority) {
+        Nominee of(Vertex voter, Round candidates, int supermajority) {
             Ancestry ancestry = voter.ancestry();
             BitSet creators = ancestry.sourceCreators();
             boolean isNoSeatSpare = creators.cardinality() == supermajority
@@ -33,9 +33,9 @@ public enum FirstVote {
             if (isNoSeatSpare) {
                 ancestry.addSourcesTo(panel);
             }
-            return new Slate(ancestry.firstChoice(), panel);
+            return new Nominee(ancestry.firstChoice(), panel);
         }
     };
 
-    abstract Slate of(Vertex voter, Round candidates, int supermajority);
+    abstract Nominee of(Vertex voter, Round candidates, int supermajority);
 }

@@ -9,8 +9,8 @@ import java.util.BitSet;
  * @param judge its cell
  * @param panel their cells, with the judge's; empty for a judge alone
  */
-record Slate(int judge, BitSet panel) {
-    static Slate alone(int judge) {
-        return new Slate(judge, new BitSet(0));
+record Nominee(int judge, BitSet panel) {
+    static Nominee alone(int judge) {
+        return new Nominee(judge, new BitSet(0));
     }
 }
