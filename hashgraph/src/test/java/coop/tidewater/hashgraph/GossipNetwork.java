@@ -30,6 +30,7 @@ final class GossipNetwork {
     enum Seen {
         ORDERED_ROUND,
         ROUND_ORDERED_AFTER_A_JUMP,
+        ROUND_SAVED_FROM_ABOVE_A_GAP,
         FORK_LEFT_OUT,
         JUNK_ADMITTED,
         JUNK_NAMED_BY_AN_HONEST_NODE,
@@ -49,6 +50,9 @@ final class GossipNetwork {
     /** @param sparesNoSeat whether as many creators as may be are asleep, and others now and then. They may all be honest */
     record Setting(FirstVote firstVote, boolean sparesNoSeat, boolean asksTwin) {}
 
+    /** @param hasAGap whether its graph has skipped the round before, as a countersigner's may */
+    private record Survivor(List<Event> log, int synced, boolean hasAGap) {}
+
     private static final int MIN_ROUNDS = 3;
     private static final int STUCK_STEPS_PER_CREATOR = 2_000;
 
@@ -67,6 +71,10 @@ final class GossipNetwork {
     private final Twin twin;
     private final List<Node> nodes = new ArrayList<>();
     private final Set<EventRef> junk = new HashSet<>();
+
+    /** By round, the log of the last node that ordered it. */
+    private final Map<Long, Survivor> survivors = new TreeMap<>();
+
     private final int supermajority;
     private final int mostSources;
     private final int syncsPerEvent;
@@ -115,7 +123,27 @@ final class GossipNetwork {
         }
         checkHistory();
         nodes.forEach(Node::checkReplay);
+        checkRescue();
         return this;
+    }
+
+    /** One signer's log for each round is enough to order them all again, though no one log may hold them all. */
+    private void checkRescue() {
+        var waiting = new LinkedHashSet<Event>();
+        survivors.forEach((round, survivor) -> {
+            survivor.log.subList(0, survivor.synced).stream()
+                    .filter(event -> event.round() >= round - 1 - rules.depth())
+                    .forEach(waiting::add);
+            note(Seen.ROUND_SAVED_FROM_ABOVE_A_GAP, survivor.hasAGap ? 1 : 0);
+        });
+        var merged = new Hashgraph(rosterSize, rules);
+        var saved = new ArrayList<OrderedRound>();
+        for (boolean hasMoved = true; hasMoved; ) {
+            merged.certifiedThrough(saved.size() - 1);
+            hasMoved = waiting.removeIf(event -> merged.add(event) == Admission.ADDED);
+            saved.addAll(merged.takeOrdered());
+        }
+        assertEquals(agreed, saved.stream().limit(agreed.size()).toList(), "rescued");
     }
 
     private boolean hasAForkAbove(long round) {
@@ -200,7 +228,7 @@ final class GossipNetwork {
         final int face;
         final TreeMap<Long, Set<Event>> everHeld = new TreeMap<>();
         final double pruning = pick(List.of(0.03, 0.2, 0.8));
-        final List<Event> log = new ArrayList<>();
+        List<Event> log = new ArrayList<>();
         Hashgraph graph;
         EventRef newestOwn;
         long nextRound;
@@ -219,7 +247,7 @@ final class GossipNetwork {
         void step() {
             if (chance(0.02)) {
                 graph = new Hashgraph(rosterSize, rules);
-                log.clear();
+                log = new ArrayList<>();
                 certifiedRound = -1;
                 nextRound = 0;
                 learnOfCertificate();
@@ -295,6 +323,8 @@ final class GossipNetwork {
                 boolean isPanel = !panelOf(round).isEmpty();
                 note(Seen.PANEL_AFTER_A_JUMP, isPanel && jumped ? 1 : 0);
                 note(Seen.PANEL_DECIDED_LATE, isPanel && graph.wasDecidedLate(round.round()) ? 1 : 0);
+
+                survivors.put(round.round(), new Survivor(log, log.size(), jumped));
                 jumped = false;
                 checkForecast(round);
             }

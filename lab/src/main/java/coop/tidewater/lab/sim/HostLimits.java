@@ -6,6 +6,7 @@ import coop.tidewater.lab.sim.cpu.Processor;
 final class HostLimits {
     private double cores = Processor.CORES;
     private long syncDelayMicros;
+    private long ledgerRestMicros;
 
     double cores() {
         return cores;
@@ -17,6 +18,14 @@ final class HostLimits {
 
     long syncDelayMicros() {
         return syncDelayMicros;
+    }
+
+    long ledgerRestMicros() {
+        return ledgerRestMicros;
+    }
+
+    void slowLedgerBy(long micros) {
+        ledgerRestMicros += micros;
     }
 
     void delaySyncs(long micros) {

@@ -22,10 +22,11 @@ final class LedgerThread {
     /** A snapshot has taken the place of the blocks that were asked for before this. */
     private long restoredRank;
 
-    LedgerThread(Processor processor, Costs costs, SignatureThreads signatures) {
+    LedgerThread(Processor processor, Costs costs, SignatureThreads signatures, HostLimits limits) {
         this.costs = costs;
         this.signatures = signatures;
         writer = new ThreadPool(processor, 1, false);
+        writer.restAfterEachJob(limits::ledgerRestMicros);
         helpers = new ThreadPool(processor, 1, false);
         disk = new ThreadPool(processor, 1, false);
     }

@@ -78,6 +78,11 @@ final class LogThread {
                             machine.log().write(writing);
                             machine.recordLastSigned();
                             machine.sendMonitor().synced(events.size());
+                            for (NodeLog.Entry entry : writing) {
+                                if (entry instanceof NodeLog.Noted(Note note)) {
+                                    machine.sendMonitor().shares().synced(note);
+                                }
+                            }
                             writing = List.of();
                             isSyncing = false;
                             if (wantedMark > mark) {

@@ -40,6 +40,8 @@ final class RandomPlan {
         HARD,
         /** With {@link RandomPacing}, {@link RandomUpkeep} and archives. */
         PACED,
+        /** With {@link RandomHoards} and bad disks for shards, in the newest version. */
+        HOARDING,
         NEWEST
     }
 
@@ -101,7 +103,7 @@ final class RandomPlan {
             told = pacing.inPlaceOfSome(told);
             faultWindows.addAll(pacing.clocks());
         }
-        if (edition == Edition.NEWEST) {
+        if (edition.compareTo(Edition.HOARDING) >= 0) {
             told = new RandomHoards(new Dice(new SplittableRandom(seed * 31 + 6).split()), nodes)
                     .inPlaceOfSome(told, liars);
         }
@@ -117,9 +119,13 @@ final class RandomPlan {
             }
         }
         int faulty = losesDisks ? (nodes - 1) / 3 : liars.size();
-        if (edition == Edition.NEWEST) {
+        if (edition.compareTo(Edition.HOARDING) >= 0) {
             badShardDisks(new Dice(new SplittableRandom(seed * 31 + 23).split()), faulty, endMicros)
                     .ifPresent(faultWindows::add);
+        }
+        if (edition == Edition.NEWEST) {
+            faultWindows.addAll(
+                    new RandomLag(new Dice(new SplittableRandom(seed * 31 + 27).split()), nodes, endMicros).draw());
         }
         return new Plan(
                 seed,
@@ -140,7 +146,7 @@ final class RandomPlan {
     }
 
     private static Membership founded(Edition edition, Membership drawn) {
-        return edition == Edition.NEWEST ? drawn.inTheNewestVersion() : drawn;
+        return edition.compareTo(Edition.HOARDING) >= 0 ? drawn.inTheNewestVersion() : drawn;
     }
 
     /** Any number of disks may be full. A rotten one counts among the faulty. */

@@ -1,5 +1,7 @@
 package coop.tidewater.lab.sim;
 
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
@@ -22,6 +24,9 @@ final class SafetyMonitor {
 
     /** No one node need hold them all. */
     private final Map<Long, Block> certified = new ConcurrentHashMap<>();
+
+    /** By height, the nodes that have sent a share, in any of their lives. */
+    private final Map<Long, BitSet> signers = new ConcurrentHashMap<>();
 
     private final QuorumMonitor quorums;
 
@@ -50,6 +55,25 @@ final class SafetyMonitor {
         BlockHeader earlier = agreed.putIfAbsent(header.height(), header);
         if (earlier != null && !earlier.equals(header)) {
             broken(Promise.P2, "node " + node + " made " + header + " where another made " + earlier);
+        }
+    }
+
+    @Nullable
+    BlockHeader agreed(long height) {
+        return agreed.get(height);
+    }
+
+    void signedBlock(int node, long height) {
+        BitSet nodes = signers.computeIfAbsent(height, _ -> new BitSet());
+        synchronized (nodes) {
+            nodes.set(node);
+        }
+    }
+
+    long signersOf(long height, Roster roster) {
+        BitSet nodes = signers.getOrDefault(height, new BitSet());
+        synchronized (nodes) {
+            return nodes.stream().filter(node -> roster.creatorOf(node) >= 0).count();
         }
     }
 

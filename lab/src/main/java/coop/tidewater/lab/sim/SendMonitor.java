@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
@@ -26,14 +27,10 @@ final class SendMonitor {
     private final Map<Place, Hash> published = new HashMap<>();
     private final Map<Long, Integer> creatorByEpoch = new HashMap<>();
 
-    /** For each own event and each block of this life, how much of the log must be on disk before it is shown. */
+    /** For each own event of this life, how much of the log must be on disk before it is shown. */
     private final Map<EventRef, Long> eventNeeds = new HashMap<>();
 
-    private final Map<Long, Long> shareNeeds = new HashMap<>();
-
-    /** Of the blocks that it has taken from peers in this life. No events on its disk decide them. */
-    private final NavigableSet<Long> fetchedHeights = new TreeSet<>();
-
+    private ShareMonitor shares;
     private long heldEpoch;
     private long eventsLogged;
     private long eventsSynced;
@@ -47,6 +44,7 @@ final class SendMonitor {
         this.newestHeld = new long[nodes];
         this.monitor = monitor;
         this.node = node;
+        this.shares = new ShareMonitor(monitor, node);
     }
 
     /** What was logged but never synced may be gone. */
@@ -55,8 +53,7 @@ final class SendMonitor {
         heldEpoch = 0;
         onDisk.forEach(this::holds);
         eventNeeds.clear();
-        shareNeeds.clear();
-        fetchedHeights.clear();
+        shares = new ShareMonitor(monitor, node);
         eventsSynced = eventsLogged;
     }
 
@@ -85,22 +82,9 @@ final class SendMonitor {
         eventsSynced += events;
     }
 
-    void decided(long height, long decidingEvents) {
-        shareNeeds.put(height, decidingEvents);
-    }
-
-    void fetched(long height) {
-        fetchedHeights.add(height);
-    }
-
-    /** The ledger would keep the blocks up to that one in a loss of power. */
-    void ledgerSynced(long height) {
-        fetchedHeights.headSet(height, true).clear();
-    }
-
-    /** The ledger forgets its uncertified blocks, and signs none until the snapshot is on its disk. */
-    void restores() {
-        fetchedHeights.clear();
+    /** Of its present life. */
+    ShareMonitor shares() {
+        return shares;
     }
 
     /** Nothing is expected of a liar. */
@@ -108,26 +92,23 @@ final class SendMonitor {
         isExcused = true;
     }
 
-    void sends(Message message, Roster roster) {
+    void sends(Message message, Committee committee) {
+        if (message instanceof Message.Share share) {
+            if (!isExcused) {
+                shares.signs(share.height(), committee, eventsSynced);
+            }
+            monitor.signedBlock(node, share.height());
+        }
         if (isExcused) {
             return;
         }
+        Roster roster = committee.roster();
         int creator = roster.creatorOf(node);
         creatorByEpoch.put(roster.epoch(), creator);
         // An event may leave the queue after its epoch has ended, and with it the numbering of the creators.
         if (message instanceof CompactEvent compact
                 && compact.ref().creator() == creatorByEpoch.getOrDefault(compact.epoch(), creator)) {
             publishes(compact.epoch(), compact.ref());
-        } else if (message instanceof Message.Share share
-                && shareNeeds.getOrDefault(share.height(), 0L) > eventsSynced) {
-            monitor.broken(
-                    Promise.P1, "node " + node + " signed block " + share.height() + " before its events were on disk");
-        } else if (message instanceof Message.Share share
-                && fetchedHeights.floor(share.height()) instanceof Long fetched) {
-            monitor.broken(
-                    Promise.P1,
-                    "node %d signed block %d before block %d, which it fetched, was on disk"
-                            .formatted(node, share.height(), fetched));
         }
     }
 

@@ -265,6 +265,19 @@ interface SimFault {
         }
     }
 
+    /** The ledger's writer rests after each of its jobs. The graph and the event log keep their pace. */
+    record SlowLedger(List<Integer> nodes, long restMicros) implements SimFault {
+        @Override
+        public void begin(World world) {
+            world.machines(nodes).forEach(machine -> machine.limits().slowLedgerBy(restMicros));
+        }
+
+        @Override
+        public void end(World world) {
+            world.machines(nodes).forEach(machine -> machine.limits().slowLedgerBy(-restMicros));
+        }
+    }
+
     record WrongClock(List<Integer> nodes, long offsetMillis) implements SimFault {
         @Override
         public void begin(World world) {

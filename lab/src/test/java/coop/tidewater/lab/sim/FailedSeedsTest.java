@@ -153,24 +153,24 @@ class FailedSeedsTest {
 
     @Test
     void seed82003704AHoardTakesMinutesToCrossThinLinks() {
-        passes(RandomPlan.of(82_003_704, Edition.NEWEST), "4.268 s to 9.562 s");
+        passes(RandomPlan.of(82_003_704, Edition.HOARDING), "4.268 s to 9.562 s");
     }
 
     @Test
     void seed82003972ASlowLedgerIsGivenTheCostlyItemsOfTwoLiars() {
-        passes(RandomPlan.of(82_003_972, Edition.NEWEST), "1.404 s to 7.300 s");
+        passes(RandomPlan.of(82_003_972, Edition.HOARDING), "1.404 s to 7.300 s");
     }
 
     @Test
     void seed73002524BlocksWaitForAPageOfLongPostsOnThinLinks() {
-        passes(RandomPlan.of(73_002_524, Edition.NEWEST), "8.465 s to 9.229 s");
+        passes(RandomPlan.of(73_002_524, Edition.HOARDING), "8.465 s to 9.229 s");
     }
 
     /** See journal/history-15. */
     @Test
     @Tag("long")
     void andUnderOtherSeedsTheirTextsComeInTime() {
-        Plan plan = RandomPlan.of(73_002_524, Edition.NEWEST);
+        Plan plan = RandomPlan.of(73_002_524, Edition.HOARDING);
         for (long seed = 1; seed <= 64; seed++) {
             Plan again = inVersion2(plan, seed);
             assertThat(Simulation.run(again, 1).violations().toString()).doesNotContain("older posts");

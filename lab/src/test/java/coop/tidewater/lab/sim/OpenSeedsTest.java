@@ -30,7 +30,7 @@ class OpenSeedsTest {
     }
 
     private static void passes(long seed) {
-        Plan plan = FailedSeedsTest.inVersion2(RandomPlan.of(seed, Edition.NEWEST), seed);
+        Plan plan = FailedSeedsTest.inVersion2(RandomPlan.of(seed, Edition.HOARDING), seed);
         assertThat(Simulation.run(plan, 1).violations()).isEmpty();
     }
 }

@@ -18,6 +18,7 @@ class RandomSeedsTest {
             Counters.Mark.ITEMS_HANDED_ON,
             Counters.Mark.ITEMS_SENT_AGAIN,
             Counters.Mark.BLOCKS_FETCHED,
+            Counters.Mark.BLOCKS_COUNTERSIGNED,
             Counters.Mark.STARTS_AHEAD);
 
     private static Result run(long seed) {
@@ -58,6 +59,7 @@ class RandomSeedsTest {
                 .anyMatch(plan -> plan.contains("UPGRADE"))
                 .anyMatch(plan -> plan.contains("BOASTING") && plan.contains("FORGING") && plan.contains("LAGGING"))
                 .anyMatch(plan -> plan.contains("hoards for") && plan.contains("costly"))
+                .anyMatch(plan -> plan.contains("SlowLedger") && plan.contains("fork") && plan.contains("REMOVE"))
                 .anyMatch(plan -> plan.contains("ShortQueues"))
                 .anyMatch(plan -> plan.contains("HostileMembers"));
         for (String pacing : List.of(

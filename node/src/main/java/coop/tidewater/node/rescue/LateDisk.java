@@ -1,5 +1,6 @@
 package coop.tidewater.node.rescue;
 
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.state.NotHeldException;
@@ -70,6 +71,11 @@ public final class LateDisk {
                 ? engine.certified().header().height()
                         + engine.applyDecided(logged, _ -> false).size()
                 : engine.certified().header().height();
+    }
+
+    /** Whether a rescue that has the blocks before those rounds could get theirs from this log alone. */
+    public static boolean decides(List<Event> logged, Committee committee, long firstRound, long lastRound) {
+        return LiveEngine.decide(logged, committee, firstRound).size() > lastRound - firstRound;
     }
 
     /** Writes the {@link GivenUpBlocks}, if there are any, and gives what to tell the operator. */

@@ -53,7 +53,7 @@ record LiveEngine(Ledger ledger) implements Engine {
     public List<BlockHeader> applyDecided(LoggedEvents events, Predicate<BlockHeader> stopsAfter) {
         Committee committee = ledger.committee();
         var blocks = new ArrayList<BlockHeader>();
-        for (OrderedRound round : decide(events.live(), committee)) {
+        for (OrderedRound round : decide(events.live(), committee, ledger.applied().nextRound())) {
             if (stopsAfter.test(ledger.applied())) {
                 break;
             }
@@ -67,14 +67,14 @@ record LiveEngine(Ledger ledger) implements Engine {
     }
 
     /** One graph takes all the logs. A decided round raises its floor as a certificate would, which may let more events in. */
-    private List<OrderedRound> decide(List<Event> events, Committee committee) {
+    static List<OrderedRound> decide(List<Event> events, Committee committee, long firstRound) {
         Roster roster = committee.roster();
         var graph = new Hashgraph(roster.size(), Rules.standard(roster.size()).under(roster));
         var decided = new ArrayList<OrderedRound>();
         var waiting = new ArrayList<>(events);
         waiting.removeIf(event -> !event.epochId().equals(committee.id()));
         waiting.sort(Comparator.comparingLong(Event::round));
-        long settledRound = ledger.applied().nextRound() - 1;
+        long settledRound = firstRound - 1;
         for (boolean hasMoved = true; hasMoved; ) {
             graph.certifiedThrough(settledRound);
             hasMoved = waiting.removeIf(event -> graph.add(event) == Admission.ADDED);

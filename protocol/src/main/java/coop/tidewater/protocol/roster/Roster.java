@@ -48,6 +48,11 @@ public final class Roster {
         return supermajority(size());
     }
 
+    /** The least count that is more than half. */
+    public int majority() {
+        return size() / 2 + 1;
+    }
+
     /** The most nodes that may be faulty: fewer than a third. */
     public int tolerated() {
         return tolerated(size());

@@ -1,5 +1,12 @@
 package coop.tidewater.replica.certify;
 
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.block.CertifiedHeader;
+import coop.tidewater.protocol.block.BlockHeader;
+import static coop.tidewater.replica.Tuning.BLOCKS_AHEAD;
 import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.crypto.BlsShare;
 import coop.tidewater.protocol.crypto.BlsSignature;
@@ -19,12 +26,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Collects peers' signatures on blocks, and adds a supermajority of them into a certificate. */
+/** Collects the seats' signatures on blocks, singly and in whole certificates, and adds them up. */
 final class Shares {
     private final SignatureChecks signatures;
     private final Peers peers;
     private final Counters counters;
     private final Map<Long, Map<Integer, BlsShare>> byHeight = new HashMap<>();
+
+    /** Peers' certificates for blocks that this node has none for, by height. Each has been checked. */
+    private final NavigableMap<Long, CertifiedHeader> passedOn = new TreeMap<>();
 
     Shares(SignatureChecks signatures, Peers peers, Counters counters) {
         this.signatures = signatures;
@@ -38,20 +48,60 @@ final class Shares {
         }
     }
 
-    void forget(long height) {
-        byHeight.keySet().removeIf(other -> other <= height);
+    /** It may come before this node has made the block. A forger is heard no more, so each block costs one check. */
+    void receive(int peer, CertifiedHeader block, long certifiedHeight, Lineage lineage) {
+        BlockHeader header = block.header();
+        if (!isAhead(header.height(), certifiedHeight)
+                || header.epoch() != lineage.id().number()
+                || passedOn.containsKey(header.height())
+                || peers.reputation().isSuspect(peer, Role.SIGNER)) {
+            return;
+        }
+        if (signatures.isCertified(block, lineage)) {
+            passedOn.put(header.height(), block);
+        } else {
+            peers.reputation().report(peer, Offence.BAD_SHARE);
+            counters.add(Mark.CERTIFICATES_FORGED);
+        }
     }
 
-    /** Checks only the sum of the shares, since that costs as much as checking one. */
-    Optional<Certificate> certify(long height, Hash block, Roster roster) {
+    static boolean isAhead(long height, long certifiedHeight) {
+        return height > certifiedHeight && height <= certifiedHeight + BLOCKS_AHEAD;
+    }
+
+    @Nullable
+    CertifiedHeader passedOn(long height) {
+        return passedOn.get(height);
+    }
+
+    /** Of shares that are not checked. */
+    int countAt(long height) {
+        return byHeight.getOrDefault(height, Map.of()).size();
+    }
+
+    boolean hasOneOf(int signer, long height) {
+        return byHeight.getOrDefault(height, Map.of()).containsKey(signer);
+    }
+
+    void forget(long height) {
+        byHeight.keySet().removeIf(other -> other <= height);
+        passedOn.headMap(height, true).clear();
+    }
+
+    void forgetPassedOn() {
+        passedOn.clear();
+    }
+
+    /** Of just so many seats. Checks only the sum of the shares, since that costs as much as checking one. */
+    Optional<Certificate> sum(long height, Hash block, Roster roster, int needed) {
         Map<Integer, BlsShare> shares = byHeight.getOrDefault(height, Map.of());
-        while (shares.size() >= roster.supermajority()) {
+        while (shares.size() >= needed) {
             shares.keySet().removeIf(signer -> roster.creatorOf(signer) < 0);
             List<Seat> signers = roster.seats().stream()
                     .filter(seat -> shares.containsKey(seat.id()))
-                    .limit(roster.supermajority())
+                    .limit(needed)
                     .toList();
-            if (signers.size() < roster.supermajority()) {
+            if (signers.size() < needed) {
                 break;
             }
             Optional<BlsSignature> sum = verifiedSum(signers, shares, block);

@@ -6,7 +6,7 @@ import coop.tidewater.protocol.wire.Encoder;
 
 /**
  * What a node must remember about an event, and could not work out again from the graph. Notes go into the event log, and
- * are trimmed with it. They are written only about forks and hoards. docs/ORDER.md has the words.
+ * are trimmed with it. They are written only about forks, hoards and countersigned blocks. docs/ORDER.md has the words.
  *
  * @param account who was charged, where the kind does not say
  * @param bytes how much was charged
@@ -20,7 +20,10 @@ public record Note(Kind kind, long epoch, EventRef event, int account, long byte
         /** This node has told a peer that it has built on the event. */
         CLAIMED,
         /** It has taken the event on a peer's claim. */
-        TAKEN
+        TAKEN,
+
+        /** It may have countersigned a block. In place of an event's name stand the block's round and its hash. */
+        COUNTERSIGNED
     }
 
     public static Note decode(Decoder in) {

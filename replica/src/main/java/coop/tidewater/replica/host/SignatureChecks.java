@@ -1,5 +1,7 @@
 package coop.tidewater.replica.host;
 
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
@@ -26,15 +28,23 @@ public record SignatureChecks(Hash network, Signer signer) {
                                         signers.seat(open.creator()), open.event(), open.signature()));
     }
 
+    /** That is enough to countersign the header, and proves nothing to a client. */
+    public boolean isSignedByAMajority(Committee committee, BlockHeader header, Certificate sum) {
+        return sum.signers().length() <= committee.roster().size()
+                && sum.signers().cardinality() >= committee.roster().majority()
+                && holds(sum, committee, header);
+    }
+
     private boolean isSignedBy(Committee committee, CertifiedHeader block) {
-        Roster roster = committee.roster();
-        return block.certificate().hasSupermajorityOf(roster)
-                && signer.isBlockSignedBy(
-                        block.certificate().signers().stream()
-                                .mapToObj(roster::seat)
-                                .toList(),
-                        committee.shareMessage(block.header()),
-                        block.certificate().aggregate());
+        return block.certificate().hasSupermajorityOf(committee.roster())
+                && holds(block.certificate(), committee, block.header());
+    }
+
+    private boolean holds(Certificate sum, Committee committee, BlockHeader header) {
+        return signer.isBlockSignedBy(
+                sum.signers().stream().mapToObj(committee.roster()::seat).toList(),
+                committee.shareMessage(header),
+                sum.aggregate());
     }
 
     public boolean isSignedBy(Seat creator, SignedHeader event) {

@@ -38,6 +38,9 @@ public final class Peer {
     /** The certified height that it claims, or -1 if it has not said since it connected. */
     long height = -1;
 
+    /** The highest that it has sent a share for on this link, or -1. */
+    long signedHeight = -1;
+
     /** The epoch of its last status. */
     EpochId epoch = EpochId.first(Hash.ZERO);
 
@@ -94,6 +97,10 @@ public final class Peer {
 
     public long height() {
         return height;
+    }
+
+    public void signed(long shareHeight) {
+        signedHeight = Math.max(signedHeight, shareHeight);
     }
 
     public long epoch() {

@@ -115,6 +115,7 @@ public final class Peers {
     public void disconnected(int id) {
         Peer peer = get(id);
         peer.isConnected = false;
+        peer.signedHeight = -1;
         peer.height = -1;
         peer.hasNamedItsEpoch = false;
         peer.isForeign = false;
@@ -255,6 +256,16 @@ public final class Peers {
             lastHonestHeight = heights.length > tolerated() ? heights[heights.length - 1 - tolerated()] : -1;
         }
         return lastHonestHeight;
+    }
+
+    /**
+     * A height that an honest peer has signed and that some peer claims, or -1. Countersigners claim less than they have signed, so
+     * liars who claim as little could hold the {@linkplain #honestHeight honest height} back, but not this.
+     */
+    public long signedHeight() {
+        long[] signed = sorted(counted(), peer -> peer.isForeign ? -1 : peer.signedHeight);
+        long claimed = counted().stream().mapToLong(Peer::height).max().orElse(-1);
+        return signed.length > tolerated() ? Math.min(claimed, signed[signed.length - 1 - tolerated()]) : -1;
     }
 
     private static int count(List<Peer> among, Predicate<Peer> counts) {

@@ -1,5 +1,7 @@
 package coop.tidewater.replica.sync;
 
+import java.util.TreeMap;
+import java.util.Map;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.roster.EpochId;
@@ -33,6 +35,9 @@ public final class ReadGate {
 
     private boolean hasGivenUpItsLog;
 
+    /** By peer, what this node had countersigned when their link came up. After a start, the log stands for that. */
+    private final Map<Integer, Long> owedHeights = new TreeMap<>();
+
     public ReadGate(Certifier certifier, Peers peers, List<Event> logged) {
         this.certifier = certifier;
         this.peers = peers;
@@ -54,6 +59,29 @@ public final class ReadGate {
     boolean isBehindItsLogBy(int rounds) {
         long epoch = certifier.roster().epoch();
         return epoch < loggedEpoch || (epoch == loggedEpoch && certifier.ledgerRound() < loggedRound - rounds);
+    }
+
+    /**
+     * The peer may have just started, and will draw its starting line from this node's height among others. Every receipt from
+     * before must be under that line, so the height does not count until the ledger has all that this node has countersigned so far.
+     */
+    public void connected(int peer) {
+        if (certifier.countersignedHeight() >= 0) {
+            owedHeights.merge(peer, certifier.countersignedHeight(), Math::max);
+        }
+    }
+
+    /** Whether a receipt from before that peer's link may rest on this node's signature above its ledger. */
+    public boolean understatesTo(int peer) {
+        return certifier.certified().height() < owedHeights.getOrDefault(peer, 0L);
+    }
+
+    /** Gives each peer once, when this node's height has come to count for it. */
+    public List<Integer> takeSettledPeers() {
+        List<Integer> settled =
+                owedHeights.keySet().stream().filter(peer -> !understatesTo(peer)).toList();
+        settled.forEach(owedHeights::remove);
+        return settled.stream().filter(peers::isConnected).toList();
     }
 
     public boolean isOpen() {

@@ -1,5 +1,7 @@
 package coop.tidewater.replica.wire;
 
+import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.ledger.history.ShardQuestion;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -45,6 +47,7 @@ final class MessageCodec {
     private static final int KEYLESS_EVENT = 40;
     private static final int QUESTION = 36;
     private static final int ANSWER = 37;
+    private static final int MAJORITY = 38;
     private static final int ASK_OFFER = 20;
     private static final int ASK_EPOCHS = 22;
     private static final int ASK_ADDRESSES = 23;
@@ -129,6 +132,10 @@ final class MessageCodec {
                 share.signature().encode(out);
             }
             case Message.Certified certified -> certified.block().encode(out.octet(CERTIFIED));
+            case Message.Majority majority -> {
+                majority.header().encode(out.octet(MAJORITY));
+                majority.signatures().encode(out);
+            }
             case Message.Slice slice -> {
                 encode(slice.request(), out.octet(SLICE));
                 out.varint(slice.number()).flag(slice.isLast()).bytes(slice.bytes());
@@ -203,6 +210,7 @@ final class MessageCodec {
             case DECLINED -> new Message.Declined(in.varint());
             case SHARE -> new Message.Share(in.varint(), in.varint(), in.varint(), BlsShare.decode(in));
             case CERTIFIED -> new Message.Certified(CertifiedHeader.decode(in));
+            case MAJORITY -> new Message.Majority(BlockHeader.decode(in), Certificate.decode(in));
             case SLICE ->
                 new Message.Slice(
                         decodeRequest(in.octet(), in),

@@ -105,7 +105,7 @@ class CertifierTest {
     }
 
     private List<Long> signedHeights() {
-        certifier.tick();
+        certifier.tick(true);
         return Stream.concat(node.broadcast.stream(), node.sent.stream().map(TestNode.Sent::message))
                 .flatMap(message -> message instanceof Message.Share share ? Stream.of(share.height()) : Stream.empty())
                 .distinct()

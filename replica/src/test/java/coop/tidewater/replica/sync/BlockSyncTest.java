@@ -80,7 +80,7 @@ class BlockSyncTest {
         sync.tick();
         List.copyOf(node.sent).forEach(sent -> answer(sent.peer(), (Message.AskBlock) sent.message(), BODY));
         sync.tick();
-        certifier.tick();
+        certifier.tick(true);
 
         assertThat(node.called).containsSubsequence("replay", "replay").doesNotContain("apply", "halt");
     }
@@ -91,7 +91,7 @@ class BlockSyncTest {
         orderFromTheLog(1);
         node.peers.seated().forEach(peer -> node.peers.claims(peer.id, peersHeight, 0));
         node.pass(waitMillis);
-        certifier.tick();
+        certifier.tick(true);
 
         assertThat(node.called).contains("apply");
     }
@@ -119,7 +119,7 @@ class BlockSyncTest {
                 0,
                 Payload.of(Collections.nCopies(Tuning.LONG_ROUND_ITEMS, new Item(new byte[] {1}))),
                 _ -> Signature.of(new byte[Signature.BYTES]));
-        certifier.recovered(List.of(event));
+        certifier.recovered(List.of(event), List.of());
         certifier.ordered(new OrderedRound(round, 0, 0, List.of(event)));
     }
 
@@ -145,7 +145,7 @@ class BlockSyncTest {
             sync.tick();
             LongStream.range(certifier.certified().height() + 1, certifier.nextHeight())
                     .forEach(height -> certifier.applied(block(height, BODY).header(), node.roster));
-            certifier.tick();
+            certifier.tick(true);
         }
         return trips;
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim.cpu;
 
+import java.util.function.LongSupplier;
 import java.util.PriorityQueue;
 
 /** Threads that take jobs from one queue: the lowest rank first, and within a rank in order of arrival. */
@@ -38,6 +39,7 @@ public final class ThreadPool {
     private int idleThreads;
     private long jobsQueued;
     private double owedMicros;
+    private LongSupplier restMicros = () -> 0;
 
     public ThreadPool(Processor processor, int threads, boolean isBackground) {
         this.processor = processor;
@@ -59,6 +61,16 @@ public final class ThreadPool {
         owedMicros += workMicros;
     }
 
+    /** As if it waited for a disk, which takes no core. */
+    public void restAfterEachJob(LongSupplier micros) {
+        restMicros = micros;
+    }
+
+    private void freeAThread() {
+        idleThreads++;
+        beginJobs();
+    }
+
     private void beginJobs() {
         while (idleThreads > 0 && !queue.isEmpty()) {
             Job job = queue.remove().job();
@@ -67,8 +79,12 @@ public final class ThreadPool {
                 idleThreads--;
                 processor.spend(workMicros + owedMicros, isBackground, () -> {
                     job.end();
-                    idleThreads++;
-                    beginJobs();
+                    long micros = restMicros.getAsLong();
+                    if (micros == 0) {
+                        freeAThread();
+                    } else {
+                        processor.later(micros, this::freeAThread);
+                    }
                 });
                 owedMicros = 0;
             }

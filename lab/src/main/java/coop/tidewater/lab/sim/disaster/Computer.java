@@ -1,5 +1,8 @@
 package coop.tidewater.lab.sim.disaster;
 
+import coop.tidewater.protocol.roster.Committee;
+import java.util.function.BiFunction;
+import java.util.List;
 import coop.tidewater.lab.sim.files.Volume;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.ledger.Ledger;
@@ -58,6 +61,7 @@ final class Computer implements Platform, Clock {
     private boolean diesWithThePower;
     private int losses;
     private long wholeHeight;
+    private long ledgerHeldUntilMicros;
 
     /** Its folder is as the manual leaves it. */
     Computer(Federation federation, int id, NodeKeys keys, Map<String, String> settings, SplittableRandom random)
@@ -103,9 +107,15 @@ final class Computer implements Platform, Clock {
         diesWithThePower = losesPower;
     }
 
+    /** Its ledger stands still for so long, or until the node stops. All else in the node goes on. */
+    void holdLedger(long millis) {
+        ledgerHeldUntilMicros = federation.nowMicros() + Micros.ofMillis(millis);
+    }
+
     void stop(boolean losesPower) {
         federation.story().on(this);
         wholeHeight = wholeHeight();
+        ledgerHeldUntilMicros = 0;
         volume.dieAfter(0);
         Optional.ofNullable(supervisor).ifPresent(Supervisor::close);
         supervisor = null;
@@ -176,6 +186,15 @@ final class Computer implements Platform, Clock {
 
     /** That of the newest block that it could make again if it lost power now, and kept nothing that it has not synced. */
     long recoverableHeight() {
+        return afterALossOfPower((ledger, events) -> new LateDisk(ledger, events).reachableHeight());
+    }
+
+    /** Whether its log would still order those rounds, for a rescue that has the blocks before them. */
+    boolean keepsTheEventsOf(Committee committee, long firstRound, long lastRound) {
+        return afterALossOfPower((_, events) -> LateDisk.decides(events, committee, firstRound, lastRound));
+    }
+
+    private <T> T afterALossOfPower(BiFunction<Ledger, List<Event>, T> question) {
         var unused = new SplittableRandom(0);
         var left = new Volume(unused);
         Genesis genesis = federation.genesis();
@@ -190,7 +209,7 @@ final class Computer implements Platform, Clock {
                             Runnable::run,
                             config.cadence())) {
                 EventLog.open(log, genesis.hash(), logSegmentBytes, unused, events::add);
-                return new LateDisk(ledger, events).reachableHeight();
+                return question.apply(ledger, events);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -282,7 +301,8 @@ final class Computer implements Platform, Clock {
 
     @Override
     public ExecutorService pool(String name, int threads, boolean isHumble) {
-        return new SimulatedThread(this);
+        return new SimulatedThread(
+                this, () -> name.equals("applier") ? Math.max(0, ledgerHeldUntilMicros - federation.nowMicros()) : 0);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim.disaster;
 
+import coop.tidewater.protocol.Version;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
 import coop.tidewater.lab.sim.disaster.Mishaps.Loss;
@@ -46,6 +47,10 @@ public final class Disaster {
     public record Result(long seed, List<Violation> violations, Map<String, Integer> counts) {}
 
     private final SplittableRandom random;
+
+    /** Of their own, so that the seed draws the same mishaps. */
+    private final SplittableRandom lagDice;
+
     private final Versions versions;
     private final Federation federation;
     private final Story story;
@@ -70,8 +75,9 @@ public final class Disaster {
     private boolean mayNeedARescue;
     private Roster roster;
 
-    private Disaster(SplittableRandom random, Versions versions, Consumer<String> listener) throws IOException {
-        this.random = random;
+    private Disaster(long seed, Versions versions, Consumer<String> listener) throws IOException {
+        random = new SplittableRandom(seed);
+        lagDice = new SplittableRandom(seed * 31 + 27).split();
         this.versions = versions;
         founders = random.nextInt(8) == 0 ? 7 : 4;
         federation = new Federation(founders, versions.founding(), random.split(), listener);
@@ -88,7 +94,7 @@ public final class Disaster {
 
     static Result run(long seed, Versions versions, Consumer<String> listener) {
         try {
-            var disaster = new Disaster(new SplittableRandom(seed), versions, listener);
+            var disaster = new Disaster(seed, versions, listener);
             SignatureMemo.during(() -> disaster.story.during(disaster::playToTheEnd));
             return new Result(seed, disaster.federation.monitor().findings().violations(), disaster.story.counts());
         } catch (IOException e) {
@@ -112,6 +118,7 @@ public final class Disaster {
         recover();
         for (int blows = random.nextInt(1, 4); blows > 0; blows--) {
             live();
+            holdLedgers();
             strike();
             if (random.nextBoolean()) {
                 story.count("second_mishaps_during_a_recovery", "");
@@ -162,6 +169,28 @@ public final class Disaster {
         }
         upgradeNowAndThen();
         federation.pass(random.nextLong(1L << random.nextInt(5, 12)));
+    }
+
+    /** The next blow then falls on blocks that rest on countersignatures. One of the laggards may first miss more rounds than its graph is deep. */
+    private void holdLedgers() {
+        if (roster.version() < Version.FOURTH || roster.majority() == roster.supermajority()) {
+            return;
+        }
+        var laggards = new ArrayList<>(seated());
+        Collections.shuffle(laggards, lagDice);
+        long millis = lagDice.nextLong(500, 4_000);
+        if (lagDice.nextBoolean()) {
+            federation.cutOff().add(laggards.getFirst());
+            federation.pass(lagDice.nextLong(4_000, 9_000));
+            laggards.getFirst().holdLedger(2_000 + 2 * millis);
+            federation.cutOff().clear();
+            federation.pass(2_000);
+        }
+        laggards.stream().limit(roster.size() - roster.majority()).forEach(laggard -> {
+            story.count("ledgers_held", "node " + laggard);
+            laggard.holdLedger(2 * millis);
+        });
+        federation.pass(millis);
     }
 
     /** Independent faults would seldom line up so. */

@@ -76,7 +76,7 @@ final class Federation implements AutoCloseable {
     Federation(int founders, int version, SplittableRandom random, Consumer<String> listener) throws IOException {
         this.random = random;
         story = new Story(actor::nowMicros, listener);
-        monitor = new HistoryMonitor(2 * (founders + 1) / 3 + 1);
+        monitor = new HistoryMonitor(2 * (founders + 1) / 3 + 1, story);
         settings = Map.of("snapshot-blocks", String.valueOf(1 << random.nextInt(3, 8)));
         try (Founding founding = Founding.inStore(foundingState, FOUNDED_MILLIS)) {
             founding.addAccount(Account.member(keyOf(MEMBER).publicKey(), 1, 1_000_000));

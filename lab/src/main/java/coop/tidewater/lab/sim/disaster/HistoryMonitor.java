@@ -1,5 +1,8 @@
 package coop.tidewater.lab.sim.disaster;
 
+import coop.tidewater.protocol.roster.Committee;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.ledger.Ledger;
@@ -25,6 +28,13 @@ import java.util.TreeMap;
 final class HistoryMonitor {
     private static final int BLOCKS_PER_SAMPLE = 256;
 
+    private static final int COUNTERSIGNED_PER_SAMPLE = 32;
+
+    private record Seen(int node, long height) {}
+
+    /** A majority's signatures on that block. */
+    private record Call(Committee committee, BlockHeader block) {}
+
     private record Place(EpochId epoch, Slot slot) {}
 
     /** A disk that has lost nothing since so many losses. */
@@ -47,8 +57,18 @@ final class HistoryMonitor {
     /** By node, the block whose share it has sent last. */
     private final Map<Integer, Long> sharedHeights = new HashMap<>();
 
+    /** By height, all that have sent a share. */
+    private final Map<Long, Set<Integer>> sharers = new HashMap<>();
+
+    private final Map<Seen, Call> calls = new HashMap<>();
+    private final Story story;
+
+    /** The highest that any node has had a certificate for. */
+    private long claimedHeight;
+
     /** @param supermajority of the largest roster that there will be */
-    HistoryMonitor(int supermajority) {
+    HistoryMonitor(int supermajority, Story story) {
+        this.story = story;
         this.supermajority = supermajority;
     }
 
@@ -66,6 +86,13 @@ final class HistoryMonitor {
                         "an honest node has signed " + event.ref().slot() + " of " + event.epochId() + " twice");
             }
         }
+        if (message instanceof Message.Status status) {
+            claimedHeight = Math.max(claimedHeight, status.certifiedHeight());
+        }
+        if (message instanceof Message.Share share) {
+            claimedHeight = Math.max(claimedHeight, share.certifiedHeight());
+            sharers.computeIfAbsent(share.height(), _ -> new HashSet<>()).add(sender.id());
+        }
         if (message instanceof Message.Share share && !sender.volume().hasDied()) {
             requireRecoverable(sender, share.height());
         }
@@ -76,17 +103,46 @@ final class HistoryMonitor {
         }
     }
 
+    /** From here on that node's share of the block may be a countersignature. */
+    void shown(int node, BlockHeader block, Lineage lineage) {
+        lineage.committee(block.epoch())
+                .filter(committee -> committee.roster().version() >= Version.FOURTH
+                        && 2 * sharers.getOrDefault(block.height(), Set.of()).size()
+                                > committee.roster().size())
+                .ifPresentOrElse(
+                        committee -> calls.put(new Seen(node, block.height()), new Call(committee, block)),
+                        () -> findings.add(Promise.P1, "node " + node + " was asked to countersign " + block));
+    }
+
     /** Opening a copy of the disk is slow. So it looks wherever a node has skipped a block, and now and then. */
     private void requireRecoverable(Computer signer, long height) {
         long last = sharedHeights.getOrDefault(signer.id(), 0L);
         sharedHeights.put(signer.id(), height);
-        if ((height > last + 1 || (height > last && height % BLOCKS_PER_SAMPLE == 0))
-                && signer.recoverableHeight() < height) {
-            findings.add(
-                    Promise.P1,
-                    "node %s has signed block %d, though a loss of power would take it back to %d"
-                            .formatted(signer, height, signer.recoverableHeight()));
+        Call call = calls.get(new Seen(signer.id(), height));
+        boolean isUnexecuted = signer.running()
+                .filter(life -> life.node().ledger().applied().height() < height)
+                .isPresent();
+        if (isUnexecuted) {
+            story.tally("blocks_countersigned");
         }
+        boolean isSampled = height % (isUnexecuted ? COUNTERSIGNED_PER_SAMPLE : BLOCKS_PER_SAMPLE) == 0;
+        if ((height > last + 1 || (height > last && isSampled)) && signer.recoverableHeight() < height) {
+            if (call != null && keepsWhatIsUncertified(signer, call)) {
+                story.tally("countersigned_above_a_gap");
+            } else {
+                findings.add(
+                        Promise.P1,
+                        "node %s has signed block %d, though a loss of power would take it back to %d"
+                                .formatted(signer, height, signer.recoverableHeight()));
+            }
+        }
+    }
+
+    /** The one exception: a countersigner may lack blocks below, if those are certified. */
+    private boolean keepsWhatIsUncertified(Computer signer, Call call) {
+        long round = call.block.round();
+        long uncertified = Math.max(1, call.block.height() - claimedHeight);
+        return signer.keepsTheEventsOf(call.committee, Math.max(0, round + 1 - uncertified), round);
     }
 
     /** The block may be a peer's, whose answer it has relayed. */
@@ -120,10 +176,12 @@ final class HistoryMonitor {
                 .orElse(0L);
     }
 
-    /** A rescue may give a block up only if none of its signers takes part with a whole disk. */
-    void restartsAt(long height, List<Computer> takingPart, Story story) {
+    /** A rescue may give a block up only if none of its signers takes part with a whole disk, but for countersigners that need an earlier one. */
+    void restartsAt(long height, List<Computer> takingPart) {
         for (BlockHeader lost : answered.tailMap(height).values()) {
             if (signers.getOrDefault(lost.height(), Set.of()).stream()
+                    .filter(disk ->
+                            lost.height() == height || !calls.containsKey(new Seen(disk.computer.id(), lost.height())))
                     .anyMatch(disk -> disk.isWhole() && takingPart.contains(disk.computer))) {
                 findings.add(Promise.P1, "a rescue gave up " + lost + ", though a signer took part with its disk");
             }
@@ -134,6 +192,7 @@ final class HistoryMonitor {
         }
         answered.tailMap(height).clear();
         signers.clear();
+        claimedHeight = height;
         answeredHeights.replaceAll((_, reached) -> Math.min(reached, height - 1));
     }
 

@@ -134,7 +134,7 @@ final class Rescuers {
         var restarts = new AtomicBoolean();
         plan.takingPart.forEach(computer -> run(computer, rescue -> restarts.set(rescue.finish(plan.hash))));
         if (restarts.get()) {
-            federation.monitor().restartsAt(plan.height, plan.takingPart, federation.story());
+            federation.monitor().restartsAt(plan.height, plan.takingPart);
         }
         return restarts.get();
     }

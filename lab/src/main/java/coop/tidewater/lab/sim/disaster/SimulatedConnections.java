@@ -82,6 +82,11 @@ final class SimulatedConnections implements Connections {
     @Override
     public void send(int[] peers, Message message) {
         federation.monitor().sent(computer, message);
+        if (message instanceof Message.Majority majority) {
+            for (int peer : peers) {
+                federation.monitor().shown(peer, majority.header(), node.ledger().lineage());
+            }
+        }
         for (int peer : peers) {
             deliver(peer, to -> to.node.peerListener().received(computer.id(), message, () -> {}));
         }

@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim.disaster;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -13,10 +14,15 @@ final class SimulatedThread extends AbstractExecutorService {
     private static final int TASKS_PER_STALL = 400;
 
     private final Computer computer;
+
+    /** For how much longer it is to begin no task. */
+    private final LongSupplier heldMicros;
+
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private boolean isClosed;
 
-    SimulatedThread(Computer computer) {
+    SimulatedThread(Computer computer, LongSupplier heldMicros) {
+        this.heldMicros = heldMicros;
         this.computer = computer;
     }
 
@@ -30,7 +36,7 @@ final class SimulatedThread extends AbstractExecutorService {
 
     private void awaitTurn() {
         boolean stalls = computer.random().nextInt(TASKS_PER_STALL) == 0;
-        computer.later(computer.random().nextLong(stalls ? STALL_MICROS : USUAL_DELAY_MICROS), () -> {
+        computer.later(heldMicros.getAsLong() + computer.random().nextLong(stalls ? STALL_MICROS : USUAL_DELAY_MICROS), () -> {
             if (!isClosed) {
                 tasks.element().run();
                 tasks.remove();

@@ -34,7 +34,9 @@ class DisasterTest {
 
         assertThat(happened)
                 .contains(
+                        "blocks_countersigned",
                         "changes_of_roster",
+                        "countersigned_above_a_gap",
                         "deaths_in_a_start_or_a_rescue",
                         "disks_filled",
                         "followers_left_behind",

@@ -25,7 +25,11 @@ class ScriptedDisasterTest {
     }
 
     private static void play(long seed, Script script) throws IOException {
-        var federation = new Federation(4, Version.newest(), new SplittableRandom(seed), _ -> {});
+        play(4, seed, script);
+    }
+
+    private static void play(int seats, long seed, Script script) throws IOException {
+        var federation = new Federation(seats, Version.newest(), new SplittableRandom(seed), _ -> {});
         SignatureMemo.during(() -> federation.story().during(() -> {
             try (federation) {
                 federation.computers().forEach(node -> node.start(false));
@@ -93,8 +97,58 @@ class ScriptedDisasterTest {
         });
     }
 
+    /** Of five seats, the three that have executed the last blocks lose their disks. */
+    @Test
+    void aBlockWhoseOnlySurvivingSignersCountersignedItIsSaved() throws IOException {
+        play(5, 1, (federation, nodes) -> {
+            nodes.subList(3, 5).forEach(laggard -> laggard.holdLedger(PATIENCE_MILLIS));
+            federation.pass(1_000);
+            assertThat(federation.givesAReceiptWithin(5)).isTrue();
+            assertThat(heightOf(nodes.get(3))).isLessThan(heightOf(nodes.getFirst()) - 5);
+
+            loseTheExecutorsAndRescue(federation, nodes);
+        });
+    }
+
+    /** Neither of the two surviving disks has all the last blocks. One has stopped early, and the other lacks what came before that. */
+    @Test
+    void soIsOneThatWasCountersignedAboveAGap() throws IOException {
+        play(5, 1, (federation, nodes) -> {
+            Computer returner = nodes.get(3);
+            federation.cutOff().add(returner);
+            long leftAt = heightOf(nodes.getFirst());
+            federation.passUntil(PATIENCE_MILLIS, () -> heightOf(nodes.getFirst()) >= leftAt + 80);
+            returner.holdLedger(PATIENCE_MILLIS);
+            federation.cutOff().clear();
+            federation.pass(2_000);
+            nodes.get(4).stop(true);
+            federation.pass(1_000);
+            assertThat(federation.givesAReceiptWithin(5)).isTrue();
+            assertThat(returner.recoverableHeight()).isLessThan(leftAt + 80);
+            assertThat(nodes.get(4).recoverableHeight()).isLessThan(heightOf(nodes.getFirst()));
+
+            loseTheExecutorsAndRescue(federation, nodes);
+        });
+    }
+
+    private static void loseTheExecutorsAndRescue(Federation federation, List<Computer> nodes) throws IOException {
+        BlockHeader last = certifiedBy(nodes.getFirst());
+        nodes.forEach(node -> node.stop(true));
+        for (Computer executor : nodes.subList(0, 3)) {
+            executor.replace(executor.folder().data(), Volume.Backup.NOTHING);
+        }
+        rescue(federation, nodes, Set.copyOf(nodes.subList(0, 3)));
+
+        assertThat(nodes.getLast().running().orElseThrow().node().ledger().blocks(last.height(), 1))
+                .anyMatch(block -> block.header().equals(last));
+    }
+
     private static void rescue(Federation federation, List<Computer> nodes) throws IOException {
-        assertThat(new Rescuers(federation, nodes, Set.of(), new SplittableRandom(1)).rescue())
+        rescue(federation, nodes, Set.of());
+    }
+
+    private static void rescue(Federation federation, List<Computer> nodes, Set<Computer> bereft) throws IOException {
+        assertThat(new Rescuers(federation, nodes, bereft, new SplittableRandom(1)).rescue())
                 .isEmpty();
         nodes.forEach(node -> node.start(false));
         assertThat(federation.givesAReceiptWithin(60)).isTrue();
