@@ -124,8 +124,8 @@ final class RandomPlan {
                     .ifPresent(faultWindows::add);
         }
         if (edition == Edition.NEWEST) {
-            faultWindows.addAll(
-                    new RandomLag(new Dice(new SplittableRandom(seed * 31 + 27).split()), nodes, endMicros).draw());
+            faultWindows.addAll(new RandomLag(new Dice(new SplittableRandom(seed * 31 + 27).split()), nodes, endMicros)
+                    .draw());
         }
         return new Plan(
                 seed,

@@ -1,7 +1,5 @@
 package coop.tidewater.lab.sim;
 
-import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
@@ -11,11 +9,13 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.UsedNumbers;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the promises that span nodes, as the run goes. Any thread may tell it what it saw. */
 final class SafetyMonitor {

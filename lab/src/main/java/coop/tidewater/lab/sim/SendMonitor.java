@@ -1,10 +1,10 @@
 package coop.tidewater.lab.sim;
 
-import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
@@ -12,8 +12,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** Watches one replica, through all its lives, for what an honest node must never send. */

@@ -112,8 +112,7 @@ final class ShareMonitor {
         if (decisionNeeds.getOrDefault(round, Long.MAX_VALUE) > eventsSynced) {
             return Optional.of("no events on its disk had decided that round");
         }
-        return syncedNotes.get(round) instanceof EventRef noted
-                        && noted.hash().equals(header.hash(committee.network()))
+        return syncedNotes.get(round) instanceof EventRef noted && noted.hash().equals(header.hash(committee.network()))
                 ? Optional.empty()
                 : Optional.of("its disk had no note of that header");
     }

@@ -30,20 +30,21 @@ class CountersigningTest {
 
     private final Map<Double, Long> heights = new HashMap<>();
 
-    /** Members of the laggards are among those who wait. */
+    /** It lasts for more rounds than may be uncertified. Members of the laggards are among those who wait. */
     @Test
     void receiptsGoOnWhileOverAThirdOfTheLedgersStandStill() {
         var seconds = new ArrayList<RunRecorder.Second>();
-        Result result = holding(LAGGARDS, 4, 9).run(10, seconds::add);
+        Result result = holding(LAGGARDS, 4, 11).run(12, seconds::add);
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of(Mark.BLOCKS_COUNTERSIGNED)).isPositive();
-        assertThat(seconds.subList(5, 9)).as("of 50 actions a second").allMatch(second -> second.open() < 50);
+        assertThat(seconds.subList(5, 11)).as("of 50 actions a second").allMatch(second -> second.open() < 50);
     }
 
     @Test
     void butNotUnderVersion3() {
-        Result result = looking(holding(LAGGARDS, 4, 7).inVersion(Version.THIRD), 5, 6.9).run(8);
+        Result result = looking(holding(LAGGARDS, 4, 7).inVersion(Version.THIRD), 5, 6.9)
+                .run(8);
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of(Mark.MAJORITIES_SHOWN)).isZero();
@@ -119,11 +120,15 @@ class CountersigningTest {
                 .during(4, 6.5, new Crash(List.of(12), false))
                 .during(6, 9, new SimFault.Partition(List.of(12), List.of(0, 1, 2, 3), false))
                 .during(6.4, 9, new SlowLedger(List.of(12), Micros.ofMillis(50)));
-        glancing(looking(script, 6.0), 6.5, 12, world -> world.machines()
-                .get(12)
-                .progress()
-                .filter(Progress::isCurrent)
-                .ifPresent(progress -> answered.add(progress.certifiedHeight())));
+        glancing(
+                looking(script, 6.0),
+                6.5,
+                12,
+                world -> world.machines()
+                        .get(12)
+                        .progress()
+                        .filter(Progress::isCurrent)
+                        .ifPresent(progress -> answered.add(progress.certifiedHeight())));
 
         assertThat(script.run(12).violations()).isEmpty();
         assertThat(answered).isNotEmpty().allMatch(height -> height >= heights.get(6.0));
@@ -134,8 +139,13 @@ class CountersigningTest {
     void liarsCannotMakeALaggardTakeItsLedgerForRecent() {
         var answering = new ArrayList<Boolean>();
         Script script = holding(LAGGARDS, 4, 16).during(4, 16, new Lie(List.of(0, 1), _ -> new Modest()));
-        glancing(script, 15.2, 15.5, world -> world.machines(LAGGARDS)
-                .forEach(laggard -> answering.add(laggard.progress().orElseThrow().isCurrent())));
+        glancing(
+                script,
+                15.2,
+                15.5,
+                world -> world.machines(LAGGARDS)
+                        .forEach(laggard ->
+                                answering.add(laggard.progress().orElseThrow().isCurrent())));
 
         assertThat(script.run(17).violations()).isEmpty();
         assertThat(answering).isNotEmpty().containsOnly(false);

@@ -1,6 +1,5 @@
 package coop.tidewater.node.rescue;
 
-import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.archive.ArchivedException;
 import coop.tidewater.ledger.state.NotHeldException;
@@ -16,6 +15,7 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.WholePost;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.io.IOException;

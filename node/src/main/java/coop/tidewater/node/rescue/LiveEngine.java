@@ -53,7 +53,8 @@ record LiveEngine(Ledger ledger) implements Engine {
     public List<BlockHeader> applyDecided(LoggedEvents events, Predicate<BlockHeader> stopsAfter) {
         Committee committee = ledger.committee();
         var blocks = new ArrayList<BlockHeader>();
-        for (OrderedRound round : decide(events.live(), committee, ledger.applied().nextRound())) {
+        for (OrderedRound round :
+                decide(events.live(), committee, ledger.applied().nextRound())) {
             if (stopsAfter.test(ledger.applied())) {
                 break;
             }

@@ -182,7 +182,9 @@ final class Specimens {
                         new Message.ForwardBatch(1, event.payload().items(), false),
                         new Message.Declined(1),
                         new Message.Share(2, 1, 0, BlsShare.of(new byte[BlsShare.BYTES])),
-                        new Message.Majority(LEDGER.certified().header(), LEDGER.certified().certificate().orElseThrow()),
+                        new Message.Majority(
+                                LEDGER.certified().header(),
+                                LEDGER.certified().certificate().orElseThrow()),
                         new Message.AskBlock(1, true),
                         answerTo(new Message.AskBlock(1, true)),
                         new Message.AskOffer(),

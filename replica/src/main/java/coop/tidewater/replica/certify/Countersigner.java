@@ -75,9 +75,9 @@ final class Countersigner {
         this.counters = counters;
     }
 
-    /** An older release knows neither the message nor the note, and its read gate takes every signer for an executor. */
+    /** An older release knows neither the message nor the note, and its read gate takes every signer for an executor. Of four seats, a majority certifies. */
     static boolean isAllowedBy(Roster roster) {
-        return roster.version() >= Version.FOURTH;
+        return roster.version() >= Version.FOURTH && roster.majority() < roster.supermajority();
     }
 
     /** @param notes of this epoch */

@@ -51,9 +51,7 @@ final class MajorityCalls {
     /** For a block that has no certificate yet. */
     void applied(Applied block) {
         long height = block.header().height();
-        if (Countersigner.isAllowedBy(roster)
-                && roster.majority() < roster.supermajority()
-                && ShareLot.collects(peers.self(), height, roster.size())) {
+        if (Countersigner.isAllowedBy(roster) && ShareLot.collects(peers.self(), height, roster.size())) {
             waiting.put(height, new Call(block));
         }
     }

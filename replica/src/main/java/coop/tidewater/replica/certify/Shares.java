@@ -1,16 +1,14 @@
 package coop.tidewater.replica.certify;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import coop.tidewater.protocol.proof.Lineage;
-import coop.tidewater.protocol.block.CertifiedHeader;
-import coop.tidewater.protocol.block.BlockHeader;
 import static coop.tidewater.replica.Tuning.BLOCKS_AHEAD;
+
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsShare;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.host.Counters;
@@ -24,7 +22,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the seats' signatures on blocks, singly and in whole certificates, and adds them up. */
 final class Shares {

@@ -1,8 +1,8 @@
 package coop.tidewater.replica.host;
 
-import coop.tidewater.protocol.block.Certificate;
-import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.SignedHeader;

@@ -1,15 +1,15 @@
 package coop.tidewater.replica.sync;
 
-import java.util.TreeMap;
-import java.util.Map;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.peers.Peers;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /**
  * Keeps a node that has started from answering from the past. A ledger can go back while the event log does not: a loss of power
@@ -78,8 +78,9 @@ public final class ReadGate {
 
     /** Gives each peer once, when this node's height has come to count for it. */
     public List<Integer> takeSettledPeers() {
-        List<Integer> settled =
-                owedHeights.keySet().stream().filter(peer -> !understatesTo(peer)).toList();
+        List<Integer> settled = owedHeights.keySet().stream()
+                .filter(peer -> !understatesTo(peer))
+                .toList();
         settled.forEach(owedHeights::remove);
         return settled.stream().filter(peers::isConnected).toList();
     }

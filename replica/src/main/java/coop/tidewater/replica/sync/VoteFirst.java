@@ -3,6 +3,7 @@ package coop.tidewater.replica.sync;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
+import static coop.tidewater.replica.Tuning.UNCERTIFIED_ROUNDS;
 
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.replica.certify.Certifier;
@@ -11,7 +12,7 @@ import coop.tidewater.replica.wire.CompactEvent;
 import java.util.function.BooleanSupplier;
 
 /**
- * Lets the graph of a node that was away rejoin the others at once, ahead of its ledger. Ordering reads no state, so the node
+ * Lets the graph of a node that was away, or whose ledger lags, keep up with the others, ahead of its ledger. Ordering reads no state, so the node
  * votes while it fetches what it missed. The rounds that it orders meanwhile wait in the {@link Certifier}, and need not be fetched.
  */
 public final class VoteFirst {
@@ -75,7 +76,9 @@ public final class VoteFirst {
                         ? strandedMillis + SWEEP_MILLIS
                         : 0;
         strandedHeight = certifier.certified().height();
-        boolean isLeftBehind = certifiedRound - graph.decidedRound() > graph.depth();
+        // A countersigner is of use however its ledger lags, but only if its events do not slow to a crawl.
+        boolean isLeftBehind = certifiedRound - graph.decidedRound() > graph.depth()
+                || (certifier.mayCountersign() && lagBlocks > UNCERTIFIED_ROUNDS / 2);
         boolean hasCaughtUp =
                 certifier.ledgerRound() >= certifier.certifiedRound() - 1 && !isLeftBehind && lagBlocks <= FRESH_ROUNDS;
         heardBytes = hasCaughtUp ? 0 : heardBytes;

@@ -1,9 +1,9 @@
 package coop.tidewater.replica.wire;
 
-import coop.tidewater.protocol.block.Certificate;
-import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.ledger.history.ShardQuestion;
 import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.protocol.block.BlockHeader;
+import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsShare;
 import coop.tidewater.protocol.crypto.Hash;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Ruling;
@@ -13,7 +14,6 @@ import coop.tidewater.protocol.crypto.BlsShare;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Lineage;
-import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.host.Counters.Mark;
@@ -251,7 +251,8 @@ class CountersignerTest {
         certifier.resendShares(4);
 
         assertThat(node.sent)
-                .anyMatch(sent -> sent.peer() == 4 && sent.message() instanceof Message.Share share && share.height() == 1);
+                .anyMatch(sent ->
+                        sent.peer() == 4 && sent.message() instanceof Message.Share share && share.height() == 1);
     }
 
     private Certifier start(Lineage lineage, List<Note> notes) {

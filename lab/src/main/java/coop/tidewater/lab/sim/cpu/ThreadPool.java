@@ -1,7 +1,7 @@
 package coop.tidewater.lab.sim.cpu;
 
-import java.util.function.LongSupplier;
 import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
 
 /** Threads that take jobs from one queue: the lowest rank first, and within a rank in order of arrival. */
 public final class ThreadPool {

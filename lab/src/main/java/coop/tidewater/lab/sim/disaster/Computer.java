@@ -1,8 +1,5 @@
 package coop.tidewater.lab.sim.disaster;
 
-import coop.tidewater.protocol.roster.Committee;
-import java.util.function.BiFunction;
-import java.util.List;
 import coop.tidewater.lab.sim.files.Volume;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.ledger.Ledger;
@@ -26,6 +23,7 @@ import coop.tidewater.node.rescue.LateDisk;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.event.Event;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.replica.host.Clock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,12 +32,14 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package coop.tidewater.lab.sim.disaster;
 
-import coop.tidewater.protocol.Version;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.check.Violation;
 import coop.tidewater.lab.sim.disaster.Mishaps.Loss;
@@ -9,6 +8,7 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.LedgerView;
 import coop.tidewater.ledger.history.ShardShelf;
 import coop.tidewater.node.archive.FolderStore;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.SignatureMemo;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.roster.Roster;

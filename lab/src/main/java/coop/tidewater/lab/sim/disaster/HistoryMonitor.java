@@ -1,16 +1,16 @@
 package coop.tidewater.lab.sim.disaster;
 
-import coop.tidewater.protocol.roster.Committee;
-import coop.tidewater.protocol.proof.Lineage;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.lab.check.Findings;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Slot;
+import coop.tidewater.protocol.proof.Lineage;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;

@@ -84,7 +84,9 @@ final class SimulatedConnections implements Connections {
         federation.monitor().sent(computer, message);
         if (message instanceof Message.Majority majority) {
             for (int peer : peers) {
-                federation.monitor().shown(peer, majority.header(), node.ledger().lineage());
+                federation
+                        .monitor()
+                        .shown(peer, majority.header(), node.ledger().lineage());
             }
         }
         for (int peer : peers) {

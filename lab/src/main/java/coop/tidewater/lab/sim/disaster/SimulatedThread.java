@@ -1,11 +1,11 @@
 package coop.tidewater.lab.sim.disaster;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Runs its tasks in order, each a moment after it could have, and now and then much later. */
 final class SimulatedThread extends AbstractExecutorService {
@@ -36,15 +36,16 @@ final class SimulatedThread extends AbstractExecutorService {
 
     private void awaitTurn() {
         boolean stalls = computer.random().nextInt(TASKS_PER_STALL) == 0;
-        computer.later(heldMicros.getAsLong() + computer.random().nextLong(stalls ? STALL_MICROS : USUAL_DELAY_MICROS), () -> {
-            if (!isClosed) {
-                tasks.element().run();
-                tasks.remove();
-                if (!tasks.isEmpty()) {
-                    awaitTurn();
-                }
-            }
-        });
+        computer.later(
+                heldMicros.getAsLong() + computer.random().nextLong(stalls ? STALL_MICROS : USUAL_DELAY_MICROS), () -> {
+                    if (!isClosed) {
+                        tasks.element().run();
+                        tasks.remove();
+                        if (!tasks.isEmpty()) {
+                            awaitTurn();
+                        }
+                    }
+                });
     }
 
     @Override
