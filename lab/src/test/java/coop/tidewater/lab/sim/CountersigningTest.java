@@ -119,6 +119,7 @@ class CountersigningTest {
         Script script = holding(new Script(13), List.of(7, 8, 9, 10, 11), 4, 9)
                 .during(4, 6.5, new Crash(List.of(12), false))
                 .during(6, 9, new SimFault.Partition(List.of(12), List.of(0, 1, 2, 3), false))
+                .during(6.4, 9, new Wiretap(12, _ -> new WithoutShares()))
                 .during(6.4, 9, new SlowLedger(List.of(12), Micros.ofMillis(50)));
         glancing(
                 looking(script, 6.0),
@@ -149,6 +150,16 @@ class CountersigningTest {
 
         assertThat(script.run(17).violations()).isEmpty();
         assertThat(answering).isNotEmpty().containsOnly(false);
+    }
+
+    /** They would show how far the network has come, but may be late, or there may be none. */
+    private static final class WithoutShares implements Middleman {
+        @Override
+        public void incoming(int peer, Message message, Channel replica) {
+            if (!(message instanceof Message.Share)) {
+                replica.pass(peer, message);
+            }
+        }
     }
 
     /** It never claims more than it did first. */

@@ -12,9 +12,12 @@
  * participant has locked.
  *
  * <p><b>No receipt is lost.</b> Each honest signer of a block first synced the events that decided it, and trims them
- * only once its ledger holds the block. If the honest disks that take part are more than a third, one is such a
- * signer's. No honest node signs without that node's endorsement, and it endorses no plan that lacks the block. More
- * events never decide less, nor a round differently, so the plan's blocks are the very ones that were certified.
+ * only once its ledger holds the block. A countersigner may lack blocks below, but only certified ones. So take the first
+ * block that a plan would lose, at or below a certified one. If the honest disks that take part are more than a third, one
+ * has its events, and no honest node signs without that node's endorsement. If its ledger reaches the plan's blocks, it
+ * works out one more, and refuses. If not, it insists that the plan holds its events, and then an honest node that has the
+ * state refuses. More events never decide less, nor a round differently, so the plan's blocks are the very ones that were
+ * certified. No running node countersigns a restart.
  *
  * <p><b>Neither the planner nor the folder is trusted.</b> An endorsement covers its signer's own salt, so none from a
  * drill or an earlier rescue will do. But no file can show how far the network had come: to a node that missed a change

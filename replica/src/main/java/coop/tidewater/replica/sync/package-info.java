@@ -11,7 +11,7 @@
  *
  * <p><b>Voting before the ledger is back is safe.</b> The graph's floor may be raised to any round, since the rounds
  * above it are ordered as on every other node. Peers' claims only choose where. The guard against signing twice never
- * reads the ledger, and a block is signed only once it is applied. If the epoch has ended meanwhile, its graph is void
+ * reads the ledger, and a block is signed only once a majority or this node has applied it. If the epoch has ended meanwhile, its graph is void
  * anyway. A power failure can take the peers' newest certificates, and they may need this node to make them again, so a
  * node whose peers stay below its floor restarts from its disk.
  *
@@ -20,7 +20,7 @@
  * as it arrives. What was fetched survives a restart. The node keeps to one snapshot while enough peers serve it,
  * because chasing the newest would never end under load. Old posts are fetched afterwards, and a missing one is
  * answered with {@code not-ready}, never as absent. Blocks wait only for the page of posts that is not yet full, so
- * whoever signs a block holds all that later blocks need.
+ * whoever executes a block holds all that later blocks need.
  *
  * <p><b>The gap that a snapshot leaves must be filled,</b> because history that is not yet released is safe only in
  * whole copies, and each return has to restore their number. Only the statement chains at the snapshot are certified,
