@@ -1,5 +1,7 @@
 package coop.tidewater.replica.certify;
 
+import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
+import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.MAJORITY_PATIENCE_MILLIS;
 
 import coop.tidewater.protocol.roster.Roster;
@@ -64,14 +66,26 @@ final class MajorityCalls {
             int count = shares.countAt(call.block.header().height());
             if (count < roster.majority() || count >= roster.supermajority()) {
                 call.dueMillis = NEVER;
-            } else if (call.dueMillis > clock.nowMillis()) {
-                call.dueMillis = Math.min(call.dueMillis, clock.nowMillis() + MAJORITY_PATIENCE_MILLIS);
+                continue;
+            }
+            if (call.dueMillis == NEVER) {
+                call.dueMillis = clock.nowMillis() + (hasLedgersToSpare(call.block) ? MAJORITY_PATIENCE_MILLIS : 0);
+            }
+            if (call.dueMillis > clock.nowMillis()) {
                 nextMillis = Math.min(nextMillis, call.dueMillis);
             } else if (make(call.block)) {
                 calls.remove();
             }
         }
         return nextMillis;
+    }
+
+    /** Otherwise the certificate would wait for about the slowest of them. */
+    private boolean hasLedgersToSpare(Applied block) {
+        long level = peers.seated().stream()
+                .filter(peer -> peer.height() >= block.header().height() - FRESH_ROUNDS)
+                .count();
+        return level + 1 > roster.supermajority() + roster.size() / SEATS_PER_SPARE;
     }
 
     /** False if too few of the shares are good. */
