@@ -43,7 +43,7 @@ class CountersigningTest {
 
     @Test
     void butNotUnderVersion3() {
-        Result result = looking(holding(LAGGARDS, 4, 7).inVersion(Version.THIRD), 5, 6.9)
+        Result result = looking(holding(LAGGARDS, 4, 7).foundedIn(Version.THIRD), 5, 6.9)
                 .run(8);
 
         assertThat(result.violations()).isEmpty();
@@ -202,7 +202,7 @@ class CountersigningTest {
     }
 
     private static Script holding(Script script, List<Integer> nodes, double fromSeconds, double untilSeconds) {
-        return script.inVersion(Version.newest())
+        return script.foundedIn(Version.newest())
                 .during(fromSeconds, untilSeconds, new SlowLedger(nodes, Micros.ofSeconds(untilSeconds - fromSeconds)));
     }
 
