@@ -39,7 +39,7 @@ import java.util.logging.Logger;
 /**
  * All of a network but node 0, played cheaply in this process, so that what one node of 300 costs can be measured on one
  * machine. The real node cannot tell: each played node has its own keys and its own TLS link, signs its own events and
- * shares, vouches, carries batches and answers pulls. What they would each do alike is done once: they share one {@link
+ * shares, vouches, carries batches, and answers pulls and relayed requests. What they would each do alike is done once: they share one {@link
  * PlayedGraph}, one {@link PlayedChain}, and a few doors for their clients.
  */
 public final class PlayedNodes implements AutoCloseable {
@@ -99,6 +99,9 @@ public final class PlayedNodes implements AutoCloseable {
         while (doors.size() < DOORS) {
             doors.add(ApiServer.start(anyPort, ledger, new Doorkeeper(), checkers, new PrometheusRegistry()));
         }
+        // A door serves many, so it is told whose link to answer on in place of who has asked.
+        nodes.forEach(node -> node.link.relayTo(
+                (_, message, handled) -> doors.get(node.id % DOORS).fromPeer(node.id, message, handled)));
     }
 
     public static boolean canPlayBeside(FaultPlan.Strike strike) {
@@ -206,5 +209,10 @@ public final class PlayedNodes implements AutoCloseable {
 
         @Override
         public void settle(List<Item> actions) {}
+
+        @Override
+        public void tell(int asked, byte[] answers) {
+            nodes.get(asked - 1).link.relay(REAL_NODE, answers);
+        }
     }
 }
