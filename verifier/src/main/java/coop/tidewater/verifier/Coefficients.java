@@ -27,6 +27,10 @@ final class Coefficients {
     private final Cipher randomness;
 
     private final long[] words = new long[2 * ELEMENT_WORDS + 1];
+
+    /** R and S, and then R and A. */
+    private final byte[] pair = new byte[2 * ELEMENT_BYTES];
+
     private byte[] weights = {};
 
     Coefficients() {
@@ -46,14 +50,14 @@ final class Coefficients {
     }
 
     void read(SignedMessage signed) {
-        byte[] signature = signed.signature().bytes();
-        sha512.update(signature, 0, ELEMENT_BYTES);
-        sha512.update(signed.key().bytes());
+        signed.signature().copyTo(pair, 0);
+        Scalars.read(words, pair, ELEMENT_BYTES, ELEMENT_WORDS);
+        Scalars.split(response, words);
+        signed.key().copyTo(pair, ELEMENT_BYTES);
+        sha512.update(pair);
         Scalars.read(words, sha512.digest(signed.message()), 0, 2 * ELEMENT_WORDS);
         Scalars.split(challenge, words);
         Scalars.reduce(challenge, Scalars.WIDE_LIMBS - 1);
-        Scalars.read(words, signature, ELEMENT_BYTES, ELEMENT_WORDS);
-        Scalars.split(response, words);
     }
 
     /** Adds k and S, each times that one of the drawn weights, to the sums for its key and for the base. */

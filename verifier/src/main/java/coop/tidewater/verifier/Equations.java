@@ -15,14 +15,14 @@ import java.util.Objects;
 
 /**
  * Tests 8 (R + kA - SB) = 0, where A is the key, (R, S) the signature, B the base, and k the hash of R, A and the message. It needs the
- * module {@code jdk.incubator.vector}, takes up to 5 MB and 28 KB for each known key, and is for one thread at a time.
+ * module {@code jdk.incubator.vector}, takes up to 6 MB and 28 KB for each known key, and is for one thread at a time.
  *
  * <p>Several are tested by the sum of their equations, each times a secret weight of 127 bits. Good ones never fail. The cofactor takes
  * a bad one's term into the group of prime order, where at most one of its 2^127 weights cancels the rest. One of them needs no weight:
  * if it is the only bad one, nothing can cancel it.
  */
 public final class Equations {
-    public static final int MAX_TOGETHER = 1024;
+    public static final int MAX_TOGETHER = 2048;
 
     /** The most signatures that share a lane. With more, their tables would not stay in the cache. */
     public static final int MAX_ROWS = 8;

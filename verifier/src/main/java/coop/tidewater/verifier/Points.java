@@ -4,6 +4,7 @@ import static coop.tidewater.verifier.Curve.ADDEND;
 import static coop.tidewater.verifier.Field.LANES;
 
 import coop.tidewater.protocol.crypto.FixedBytes;
+import coop.tidewater.protocol.crypto.Signature;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ final class Points {
     private final Curve curve;
     private final int firstPlace;
     private final long[] words = new long[WORDS + 1];
+    private final byte[] bytes = new byte[Signature.BYTES];
     private final int[] oddLanes = new int[Curve.SETS];
     private final int[] places = new int[LANES];
 
@@ -57,7 +59,8 @@ final class Points {
     int shelve(List<? extends FixedBytes> encoded, int firstNumber) {
         Arrays.fill(oddLanes, 0);
         for (int index = 0; index < encoded.size(); index++) {
-            Scalars.read(words, encoded.get(index).bytes(), 0, WORDS);
+            encoded.get(index).copyTo(bytes, 0);
+            Scalars.read(words, bytes, 0, WORDS);
             curve.setCompressed(index / LANES, index % LANES, words);
             oddLanes[index / LANES] |= (int) (words[WORDS - 1] >>> 63) << (index % LANES);
         }

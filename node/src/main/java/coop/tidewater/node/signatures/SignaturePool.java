@@ -39,11 +39,14 @@ public final class SignaturePool {
     /** Work gathers for 9 ms at most among 300 nodes. A small network's rounds are shorter. */
     private static final long GATHERING_NANOS_PER_SEAT = 30_000;
 
-    /** A batch has a fixed cost of some thirty signatures, and its vouch waits for an event anyway. So it gathers for so many turns. */
-    private static final int TURNS_PER_BATCH = 3;
+    /** The events of a small network's round come within so long of each other. */
+    private static final long LEAST_GATHERING_NANOS = 1_000_000;
 
-    /** At the peak so many come within those turns, and a third more would save only 1%. */
-    private static final int GOOD_SIZES_PER_BATCH = 6;
+    /** A batch has a fixed cost of some sixty signatures, and no block needs it before the next round. So it gathers for so many turns. */
+    private static final int TURNS_PER_BATCH = 5;
+
+    /** At the peak so many come within those turns, and a third more would save only 2%. */
+    private static final int GOOD_SIZES_PER_BATCH = 12;
 
     /** Decoded, a payload takes four times its bytes. Beyond so many, as in an election that stays open, only verdicts are kept. */
     public static final int DECODED_PAYLOAD_BYTES = 64 << 20;
@@ -104,7 +107,9 @@ public final class SignaturePool {
     }
 
     public void check(Event event, Committee committee, long rank, Runnable ifGood) {
-        gatheringNanos = GATHERING_NANOS_PER_SEAT * committee.roster().size();
+        gatheringNanos = Math.max(
+                LEAST_GATHERING_NANOS,
+                GATHERING_NANOS_PER_SEAT * committee.roster().size());
         var check = newCheck(event, committee, rank, ifGood);
         waitingItems.addAndGet(event.payload().count());
         waiting.add(check);

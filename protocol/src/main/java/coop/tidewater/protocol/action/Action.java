@@ -16,7 +16,6 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -37,7 +36,7 @@ public final class Action implements Transaction {
     public static final long NO_EXPIRY = 0;
     public static final long MAX_NUMBER = (1L << 62) - 1;
 
-    private static final String DOMAIN = "commons/action/1";
+    private static final byte[] DOMAIN = new Encoder().text("commons/action/1").toBytes();
     private static final int NETWORK_TAG_BYTES = 4;
 
     private final byte[] bytes;
@@ -220,7 +219,7 @@ public final class Action implements Transaction {
 
     private SignedMessage signedMessage(Hash network) {
         int signedBytes = bareBytes.length - Signature.BYTES;
-        var signature = Signature.of(Arrays.copyOfRange(bareBytes, signedBytes, bareBytes.length));
+        var signature = Signature.decode(new Decoder(bareBytes, signedBytes, Signature.BYTES));
         return new SignedMessage(key, message(network, bareBytes, signedBytes), signature);
     }
 
@@ -229,9 +228,9 @@ public final class Action implements Transaction {
     }
 
     private static byte[] message(Hash network, byte[] content, int length) {
-        var out = new Encoder(1 + DOMAIN.length() + Hash.BYTES + length).text(DOMAIN);
-        network.encode(out);
-        return out.raw(content, 0, length).toBytes();
+        var exact = new Encoder(DOMAIN.length + Hash.BYTES + length).raw(DOMAIN);
+        network.encode(exact);
+        return exact.raw(content, 0, length).buffer();
     }
 
     /** The hash of all of its {@linkplain #bareBytes() bare} bytes, signature included. */

@@ -29,6 +29,10 @@ public abstract sealed class FixedBytes permits PublicKey, Signature, BlsPublicK
         return bytes.clone();
     }
 
+    public final void copyTo(byte[] into, int start) {
+        System.arraycopy(bytes, 0, into, start, bytes.length);
+    }
+
     public final void encode(Encoder out) {
         out.raw(bytes);
     }

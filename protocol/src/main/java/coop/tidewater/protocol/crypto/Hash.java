@@ -5,7 +5,6 @@ import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -72,12 +71,16 @@ public record Hash(long first, long second, long third, long fourth) implements 
     }
 
     public byte[] bytes() {
-        return ByteBuffer.allocate(BYTES)
-                .putLong(first)
-                .putLong(second)
-                .putLong(third)
-                .putLong(fourth)
-                .array();
+        var bytes = new byte[BYTES];
+        copyTo(bytes, 0);
+        return bytes;
+    }
+
+    public void copyTo(byte[] into, int start) {
+        WORD.set(into, start, first);
+        WORD.set(into, start + Long.BYTES, second);
+        WORD.set(into, start + 2 * Long.BYTES, third);
+        WORD.set(into, start + 3 * Long.BYTES, fourth);
     }
 
     @Override

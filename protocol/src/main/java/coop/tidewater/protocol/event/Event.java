@@ -72,8 +72,10 @@ public record Event(EventRef ref, EventHeader header, Signature signature, List<
 
     public static Hash fingerprintOf(EventRef[] parents) {
         Encoder out = SCRATCH.get().clear();
-        for (EventRef parent : parents) {
-            parent.hash().encode(out);
+        out.skip(parents.length * Hash.BYTES);
+        byte[] hashes = out.buffer();
+        for (int i = 0; i < parents.length; i++) {
+            parents[i].hash().copyTo(hashes, i * Hash.BYTES);
         }
         return Hash.of(out);
     }

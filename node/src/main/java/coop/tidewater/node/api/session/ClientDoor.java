@@ -140,7 +140,8 @@ public final class ClientDoor {
     /** Each has a slot for each request, and enough of them that a thread finds its next job without waiting for the I/O thread. */
     private Map<Pool, Destination> poolsOf(Workers workers, Ledger ledger, ArchiveRation ration) {
         var verifier = new ActionVerifier(ledger.genesis().hash(), workers.verifier, host.goodActions());
-        var signatures = new PooledSignatures(thread, workers.intake, verifier);
+        var signatures = new PooledSignatures(
+                thread, workers.intake, verifier, () -> host.status().peers() + 1);
         var validator = new ActionValidator(ledger, host, reads, desk, signatures);
         int actionTurnsAtOnce = 2 + workers.cores;
         var intake = new FairScheduler(clock, signatures, actionTurnsAtOnce * ACTIONS_PER_TURN);
@@ -150,18 +151,18 @@ public final class ClientDoor {
         var oldPosts = new FairScheduler(clock, workers.oldPosts, OLD_POST_THREADS).pausedBy(ration::restNanos);
         return Map.of(
                 Pool.INTAKE,
-                new Destination(intake, ACTIONS_PER_TURN, 1, actionTurnsAtOnce, turn -> {
+                new Destination(intake, ACTIONS_PER_TURN, 1, actionTurnsAtOnce, 1, turn -> {
                     signatures.noteRequests(turn.size());
                     return validator.serve(relay.take(turn, validator::isWellSigned));
                 }),
                 Pool.READERS,
-                new Destination(readers, READS_PER_TURN, 1, READER_THREADS, unfined(this::read)),
+                new Destination(readers, READS_PER_TURN, 1, READER_THREADS, READS_PER_TURN, unfined(this::read)),
                 Pool.DOWNLOADS,
-                new Destination(downloads, 1, 1, 1, unfined(reads::serve)),
+                new Destination(downloads, 1, 1, 1, 1, unfined(reads::serve)),
                 Pool.ARCHIVES,
-                new Destination(far, 1, ARCHIVE_TURNS_AT_ONCE, 1, unfined(reads.with(archives)::serve)),
+                new Destination(far, 1, ARCHIVE_TURNS_AT_ONCE, 1, 1, unfined(reads.with(archives)::serve)),
                 Pool.OLD_POSTS,
-                new Destination(oldPosts, 1, OLD_POST_THREADS / 2, 1, unfined(reads.with(archives)::serve)));
+                new Destination(oldPosts, 1, OLD_POST_THREADS / 2, 1, 1, unfined(reads.with(archives)::serve)));
     }
 
     private static Function<List<Ticket>, CompletableFuture<Long>> unfined(Consumer<List<Ticket>> serve) {

@@ -22,7 +22,8 @@ import java.util.function.Function;
 final class Lanes {
     /**
      * @param turnsAtOnce more than one for work that mostly waits
-     * @param hubsTurnsAtOnce how many full turns a hub's lane may have asked for, so that it still waits in the scheduler while it is served
+     * @param hubsTurnsAtOnce how many turns a hub's lane may have asked for, so that it still waits in the scheduler while it is served
+     * @param leastForAnotherTurn how many requests must wait for that. Where turns gather, one that waited for the last to end would gather twice
      * @param work ends with the nanoseconds that its client is charged beyond those of the call
      */
     record Destination(
@@ -30,6 +31,7 @@ final class Lanes {
             int requestsPerTurn,
             int turnsAtOnce,
             int hubsTurnsAtOnce,
+            int leastForAnotherTurn,
             Function<List<Ticket>, CompletableFuture<Long>> work) {}
 
     private static final class Lane {
@@ -127,7 +129,7 @@ final class Lanes {
         return lane.size() > 0
                 && (lane.turns < to.turnsAtOnce
                         || (lane.turns < to.hubsTurnsAtOnce
-                                && lane.size() >= to.requestsPerTurn
+                                && lane.size() >= to.leastForAnotherTurn
                                 && source.rank() == Source.Rank.HUB));
     }
 

@@ -9,14 +9,18 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 
 /**
  * Runs connections' turns together, and checks their signatures in one batch: alone, each would cost five times as much. A turn waits
- * only while those before it began less than {@link #MAX_GATHERING_NANOS} ago, so nothing waits on a quiet node.
+ * only while those before it began a moment ago, so nothing waits on a quiet node.
  */
 public final class PooledSignatures implements Executor {
-    /** An action then waits for this node's next event, which among 300 nodes takes ten times as long on average. */
-    static final long MAX_GATHERING_NANOS = 5_000_000;
+    /** The longest that turns gather in a small network. */
+    static final long GATHERING_NANOS = 5_000_000;
+
+    /** 15 ms among 300 nodes, where an action then waits six times as long for an event. */
+    static final long GATHERING_NANOS_PER_SEAT = 50_000;
 
     /** @param nanos the turn's share of the time that its batch took */
     record Verdicts(boolean[] isGood, long nanos) {}
@@ -26,6 +30,7 @@ public final class PooledSignatures implements Executor {
     private final IoThread loop;
     private final Executor threads;
     private final ActionVerifier verifier;
+    private final IntSupplier seats;
 
     private final List<Runnable> gathered = new ArrayList<>();
     private long begunNanos;
@@ -38,7 +43,8 @@ public final class PooledSignatures implements Executor {
     private volatile long cleanNanosEach = Long.MAX_VALUE;
 
     /** @param loop keeps the time. It must take tasks from every thread that gives this one turns */
-    public PooledSignatures(IoThread loop, Executor threads, ActionVerifier verifier) {
+    public PooledSignatures(IoThread loop, Executor threads, ActionVerifier verifier, IntSupplier seats) {
+        this.seats = seats;
         this.loop = loop;
         this.threads = threads;
         this.verifier = verifier;
@@ -71,7 +77,8 @@ public final class PooledSignatures implements Executor {
         long nowNanos = loop.clock().nowNanos();
         // As long as a good batch has lately taken to come, so that a busy node's slots are not left idle.
         double nanosEach = (double) (nowNanos - begunNanos) / Math.max(1, requestsSinceBegun.getAndSet(0));
-        gatheringNanos = (long) Math.min(MAX_GATHERING_NANOS, nanosEach * verifier.goodBatchSize());
+        long longestNanos = Math.max(GATHERING_NANOS, GATHERING_NANOS_PER_SEAT * seats.getAsInt());
+        gatheringNanos = (long) Math.min((double) longestNanos, nanosEach * verifier.goodBatchSize());
         begunNanos = nowNanos;
         List<Runnable> turns = List.copyOf(gathered);
         gathered.clear();

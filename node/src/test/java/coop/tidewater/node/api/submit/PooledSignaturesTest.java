@@ -1,6 +1,6 @@
 package coop.tidewater.node.api.submit;
 
-import static coop.tidewater.node.api.submit.PooledSignatures.MAX_GATHERING_NANOS;
+import static coop.tidewater.node.api.submit.PooledSignatures.GATHERING_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,6 +34,7 @@ class PooledSignaturesTest implements IoThread {
     private final List<Integer> sizes = new ArrayList<>();
     private final List<PooledSignatures.Verdicts> verdicts = new ArrayList<>();
     private int lastNumber;
+    private int seats = 4;
 
     @Test
     void aForgeryCostsNoOtherTurnItsTime() {
@@ -78,8 +79,8 @@ class PooledSignaturesTest implements IoThread {
     @Test
     void nothingWaitsOnAQuietNodeAndLittleOnAVeryBusyOne() {
         PooledSignatures pool = poolOn(new WatchedVerifier(100, sizes));
-        long tenthNanos = MAX_GATHERING_NANOS / 10;
-        for (long pauseNanos : new long[] {MAX_GATHERING_NANOS, MAX_GATHERING_NANOS, tenthNanos}) {
+        long tenthNanos = GATHERING_NANOS / 10;
+        for (long pauseNanos : new long[] {GATHERING_NANOS, GATHERING_NANOS, tenthNanos}) {
             nanos.addAndGet(pauseNanos);
             offer(pool, good());
             runTasks();
@@ -91,6 +92,19 @@ class PooledSignaturesTest implements IoThread {
             runTasks();
         }
         assertThat(delaysNanos.getLast()).isEqualTo(tenthNanos);
+    }
+
+    @Test
+    void turnsGatherForLongerWhereRoundsAreLonger() {
+        seats = 300;
+        PooledSignatures pool = poolOn(new WatchedVerifier(100, sizes));
+        for (long pauseNanos : new long[] {GATHERING_NANOS, 0}) {
+            nanos.addAndGet(pauseNanos);
+            offer(pool, good());
+            runTasks();
+        }
+
+        assertThat(delaysNanos).containsExactly(0L, seats * PooledSignatures.GATHERING_NANOS_PER_SEAT);
     }
 
     @Test
@@ -113,7 +127,8 @@ class PooledSignaturesTest implements IoThread {
     }
 
     private PooledSignatures poolOn(Ed25519Verifier verifier) {
-        return new PooledSignatures(this, tasks::add, new ActionVerifier(Hash.ZERO, verifier, new GoodActions(1)));
+        return new PooledSignatures(
+                this, tasks::add, new ActionVerifier(Hash.ZERO, verifier, new GoodActions(1)), () -> seats);
     }
 
     private void offer(PooledSignatures pool, Action... actions) {
