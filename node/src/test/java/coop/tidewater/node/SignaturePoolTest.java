@@ -82,16 +82,16 @@ class SignaturePoolTest {
                 turns::add,
                 THREADS - 1,
                 _ -> {});
-        List<Event> events = List.of(eventOf(0, NETWORK, 3), eventOf(2, Hash.ZERO, 2), eventOf(3, NETWORK, 20));
+        List<Event> events = List.of(eventOf(0, NETWORK, 3), eventOf(2, Hash.ZERO, 2), eventOf(3, NETWORK, 32));
         events.forEach(event -> batching.check(event, COMMITTEE, event.creator(), () -> vouchedFor.add(event)));
 
         takeAllTurns();
 
-        assertThat(sizes).containsExactly(14, 11);
+        assertThat(sizes).containsExactly(26, 11);
         assertThat(vouchedFor).containsExactly(events.getFirst(), events.getLast());
         assertThat(batching.finish(events, COMMITTEE))
                 .map(checked -> checked.actions().size())
-                .containsExactly(3, 0, 20);
+                .containsExactly(3, 0, 32);
     }
 
     @Test
