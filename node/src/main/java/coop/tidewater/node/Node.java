@@ -22,6 +22,7 @@ import coop.tidewater.node.runtime.HistoryKeeper;
 import coop.tidewater.node.runtime.PayloadSpill;
 import coop.tidewater.node.runtime.PeerAddresses;
 import coop.tidewater.node.runtime.Prefetcher;
+import coop.tidewater.node.runtime.Priority;
 import coop.tidewater.node.runtime.RealEffects;
 import coop.tidewater.node.runtime.ReplicaHost;
 import coop.tidewater.node.runtime.ReplicaLoop;
@@ -197,7 +198,7 @@ public final class Node implements AutoCloseable {
 
         int helpers = Math.max(1, platform.cores() - 2);
         // On the log's thread, so that what waits to be spilled is bounded by the log's backlog.
-        Executor logThread = threads.start("log", Watchdog.BRIEF);
+        Executor logThread = threads.start("log", Watchdog.BRIEF, Priority.GRAPH);
         var spill = new PayloadSpill(data.spilledPayloads(), PayloadSpill.HEAP_BYTES, logThread);
         var log = new LogWriter(
                 recovery.log(),
@@ -218,9 +219,7 @@ public final class Node implements AutoCloseable {
                 helpers,
                 new Prefetcher(ledger, threads.humblePool("prefetch", Prefetcher.THREADS)));
         var logAhead = new LogAheadOfLedger(ledger, recovery.events(), data.firstOpenEpoch());
-        // On a full machine it would get a third of a core like any other, and a node that is behind would stay so.
-        Executor applierThread = threads.start("applier");
-        platform.favour(applierThread);
+        Executor applierThread = threads.start("applier", Watchdog.LONG, Priority.LEDGER);
         Gate gate = threads.ledgerGate();
         var applier = new Applier(
                 gate.before(applierThread), ledger, signatures, log, logAhead, loop, connections::certified);
@@ -235,7 +234,7 @@ public final class Node implements AutoCloseable {
                 gate.before(threads.start("donor")),
                 gate.before(threads.start("donor-of-chains")),
                 history,
-                threads.start("tickets"),
+                threads.start("tickets", Watchdog.LONG, Priority.GRAPH),
                 log,
                 spill,
                 signatures,

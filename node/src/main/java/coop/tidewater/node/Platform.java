@@ -3,6 +3,7 @@ package coop.tidewater.node;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.node.runtime.Priority;
 import coop.tidewater.node.runtime.SystemClock;
 import coop.tidewater.node.runtime.SystemPlatform;
 import coop.tidewater.protocol.Genesis;
@@ -11,7 +12,6 @@ import coop.tidewater.replica.host.Clock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.random.RandomGenerator;
 
@@ -38,8 +38,8 @@ public interface Platform {
         return 0;
     }
 
-    /** It drops what it is given after it is closed. A humble one gets only the processor time that the node's other threads leave. */
-    ExecutorService pool(String name, int threads, boolean isHumble);
+    /** It drops what it is given after it is closed. */
+    ExecutorService pool(String name, int threads, Priority priority);
 
     /** Something that reads the disk. */
     interface DiskTask<T> {
@@ -51,9 +51,6 @@ public interface Platform {
         T result = task.get();
         return () -> result;
     }
-
-    /** From now on that thread gets the processor before the node's others, if the system allows it. */
-    default void favour(Executor thread) {}
 
     /** Batches are gathered and timed by the machine's own clock. */
     default Ed25519Verifier newVerifier() {

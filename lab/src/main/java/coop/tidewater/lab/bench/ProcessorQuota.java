@@ -1,6 +1,6 @@
 package coop.tidewater.lab.bench;
 
-import coop.tidewater.node.runtime.Niceness;
+import coop.tidewater.node.runtime.Priority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -36,8 +36,8 @@ final class ProcessorQuota implements AutoCloseable {
     }
 
     private void hold(long usedBeforeNanos) {
-        try (Writer signals = shell.outputWriter();
-                var _ = Niceness.goAhead()) {
+        Priority.GRAPH.adopt();
+        try (Writer signals = shell.outputWriter()) {
             long limitNanos = usedBeforeNanos;
             boolean isStopped = true;
             for (long endNanos = System.nanoTime(); process.isAlive(); Thread.sleep(LOOK)) {

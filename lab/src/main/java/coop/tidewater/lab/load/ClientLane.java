@@ -11,7 +11,7 @@ import coop.tidewater.lab.device.Devices;
 import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.lab.workload.Workload;
-import coop.tidewater.node.runtime.Niceness;
+import coop.tidewater.node.runtime.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -75,7 +75,8 @@ final class ClientLane {
                 workload.faults().stream().mapToDouble(Fault::endSeconds).max().orElse(0);
         boolean isOver = false;
         // A loop that queues behind the nodes' threads would send late and in bursts, as no crowd does.
-        try (var _ = Niceness.goAhead()) {
+        Priority.GRAPH.adopt();
+        try {
             while (running.getCount() > 0) {
                 double now = loop.seconds();
                 boolean isPrompted = script.prompt(now, clients::perform);
@@ -94,6 +95,8 @@ final class ClientLane {
                     throw new InterruptedException("the run was interrupted");
                 }
             }
+        } finally {
+            Priority.NORMAL.adopt();
         }
         withDevices.ifPresent(used -> clients.tally().counts().putAll(used.counts()));
         return new Performance(

@@ -2,6 +2,7 @@ package coop.tidewater.node.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import coop.tidewater.node.runtime.Priority;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -64,7 +65,7 @@ final class PeerSockets implements AutoCloseable {
     private final Gathering gathering = new Gathering(Duration.ZERO);
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             1,
-            new DefaultThreadFactory("links", true),
+            Priority.GRAPH.of(new DefaultThreadFactory("links", true)),
             Epoll.isAvailable()
                     ? EpollIoHandler.newFactory(0, () -> gathering)
                     : NioIoHandler.newFactory(SelectorProvider.provider(), () -> gathering));

@@ -137,7 +137,7 @@ public final class ReplicaLoop implements Mesh.Listener {
     }
 
     public void start(Replica replica, LongSupplier readableHeight, Runnable afterTick) {
-        threads.loop("replica", isAlive -> {
+        threads.loop("replica", Priority.GRAPH, isAlive -> {
             while (!threads.isStopped()) {
                 isAlive.run();
                 replicaClock.step();

@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -45,14 +44,7 @@ public record SystemPlatform(Clock clock) implements Platform {
     }
 
     @Override
-    public void favour(Executor thread) {
-        thread.execute(() -> {
-            var _ = Niceness.goAhead();
-        });
-    }
-
-    @Override
-    public ExecutorService pool(String name, int threads, boolean isHumble) {
+    public ExecutorService pool(String name, int threads, Priority priority) {
         ThreadFactory factory = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
         return new ThreadPoolExecutor(
                 threads,
@@ -60,12 +52,7 @@ public record SystemPlatform(Clock clock) implements Platform {
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                work -> factory.newThread(() -> {
-                    if (isHumble) {
-                        Niceness.yieldToOtherThreads();
-                    }
-                    work.run();
-                }),
+                priority.of(factory),
                 new ThreadPoolExecutor.DiscardPolicy());
     }
 

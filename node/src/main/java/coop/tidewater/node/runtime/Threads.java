@@ -35,21 +35,21 @@ public final class Threads implements AutoCloseable {
 
     /** One thread, which runs tasks in the order given. Whoever gives it tasks keeps their number bounded. */
     public Executor start(String name) {
-        return start(name, Watchdog.LONG);
+        return start(name, Watchdog.LONG, Priority.NORMAL);
     }
 
     /** @param patience after which it counts as stuck */
-    public Executor start(String name, Duration patience) {
-        Executor thread = keep(platform.pool(name, 1, false));
+    public Executor start(String name, Duration patience, Priority priority) {
+        Executor thread = keep(platform.pool(name, 1, priority));
         watchdog.watch(name, thread, patience);
         return task -> thread.execute(() -> run(name, task));
     }
 
     /** One thread for a task that ends only with the node, and that calls what it is given at least every few seconds. */
-    public void loop(String name, Consumer<Runnable> task) {
+    public void loop(String name, Priority priority, Consumer<Runnable> task) {
         var question = new AtomicReference<Runnable>(() -> {});
         watchdog.watch(name, question::set, Watchdog.BRIEF);
-        keep(platform.pool(name, 1, false))
+        keep(platform.pool(name, 1, priority))
                 .execute(() -> run(
                         name,
                         () -> task.accept(() -> question.getAndSet(() -> {}).run())));
@@ -66,14 +66,14 @@ public final class Threads implements AutoCloseable {
 
     /** Threads for work that changes nothing, and so goes on after a halt: clients must still be told of it. */
     public Executor pool(String name, int count) {
-        Executor pool = keep(platform.pool(name, count, false));
+        Executor pool = keep(platform.pool(name, count, Priority.NORMAL));
         watchdog.watch(name, pool, Watchdog.LONG);
         return pool;
     }
 
     /** The same, for work that should get only the processor time that the node's other threads leave. It may wait for any time. */
     public Executor humblePool(String name, int count) {
-        return keep(platform.pool(name, count, true));
+        return keep(platform.pool(name, count, Priority.HUMBLE));
     }
 
     private Executor keep(ExecutorService pool) {
@@ -111,7 +111,7 @@ public final class Threads implements AutoCloseable {
     }
 
     public void onHalt(Consumer<String> action) {
-        halt.thenAcceptAsync(action, keep(platform.pool("halt", 1, false)));
+        halt.thenAcceptAsync(action, keep(platform.pool("halt", 1, Priority.NORMAL)));
     }
 
     public Optional<String> haltReason() {

@@ -20,6 +20,7 @@ import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.log.EventLog;
 import coop.tidewater.node.log.FolderDisk;
 import coop.tidewater.node.rescue.LateDisk;
+import coop.tidewater.node.runtime.Priority;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.event.Event;
@@ -300,7 +301,7 @@ final class Computer implements Platform, Clock {
     }
 
     @Override
-    public ExecutorService pool(String name, int threads, boolean isHumble) {
+    public ExecutorService pool(String name, int threads, Priority priority) {
         return new SimulatedThread(
                 this, () -> name.equals("applier") ? Math.max(0, ledgerHeldUntilMicros - federation.nowMicros()) : 0);
     }

@@ -1,0 +1,65 @@
+package coop.tidewater.node.runtime;
+
+import static java.lang.System.Logger.Level.WARNING;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.invoke.MethodHandle;
+import java.util.concurrent.ThreadFactory;
+
+/**
+ * Which threads get the processor when there is too little of it. Linux ignores Java's priorities, but gives each thread a niceness
+ * of its own. Going ahead of {@link #NORMAL} needs the right to, and is otherwise left undone. Only speed depends on it.
+ */
+public enum Priority {
+    /** What a round waits for. With no seat to spare all nodes wait for the slowest, and one that falls out of the graph needs seconds to return. */
+    GRAPH(-10),
+    /** Executing blocks. With the share of any other thread, a node that is behind would stay so. */
+    LEDGER(-7),
+    NORMAL(0),
+    /** Gets only the time that the others leave. */
+    HUMBLE(10);
+
+    private static final System.Logger LOG = System.getLogger(Priority.class.getName());
+    private static final int PRIO_PROCESS = 0;
+    private static final int CALLING_THREAD = 0;
+
+    /** From the niceness that the process was started with. Of two threads that are ten steps apart, the nicer gets a tenth. */
+    private final int steps;
+
+    Priority(int steps) {
+        this.steps = steps;
+    }
+
+    /** A thread would otherwise begin with the priority of whichever thread first gave its pool work. */
+    public ThreadFactory of(ThreadFactory threads) {
+        return work -> threads.newThread(() -> {
+            adopt();
+            work.run();
+        });
+    }
+
+    /** Gives it to the calling thread, and so to the threads and processes which that starts. */
+    public void adopt() {
+        if (!System.getProperty("os.name").equals("Linux")) {
+            return; // Elsewhere the call would affect the whole process.
+        }
+        try {
+            // To Linux a process's id is that of its first thread, which keeps the niceness that it was started with.
+            int base = (int) function("getpriority", JAVA_INT, JAVA_INT)
+                    .invokeExact(PRIO_PROCESS, (int) ProcessHandle.current().pid());
+            int _ = (int) function("setpriority", JAVA_INT, JAVA_INT, JAVA_INT)
+                    .invokeExact(PRIO_PROCESS, CALLING_THREAD, base + steps);
+        } catch (Throwable refused) {
+            LOG.log(WARNING, "could not change a thread's priority: " + refused);
+        }
+    }
+
+    private static MethodHandle function(String name, MemoryLayout... parameters) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
+    }
+}

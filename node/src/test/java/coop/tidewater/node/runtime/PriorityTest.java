@@ -1,0 +1,42 @@
+package coop.tidewater.node.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class PriorityTest {
+    @Test
+    void aHumbleThreadYieldsAndLeavesTheOthersAsTheyWere() throws Exception {
+        int before = niceness();
+
+        assertThat(on(Priority.HUMBLE, PriorityTest::niceness)).isEqualTo(Math.min(19, before + 10));
+        assertThat(niceness()).isEqualTo(before);
+    }
+
+    @Test
+    void aThreadDoesNotInheritThePriorityOfTheOneThatStartedIt() throws Exception {
+        for (Priority priority : new Priority[] {Priority.NORMAL, Priority.HUMBLE}) {
+            assertThat(on(Priority.GRAPH, () -> on(priority, PriorityTest::niceness)))
+                    .isEqualTo(on(priority, PriorityTest::niceness));
+        }
+    }
+
+    private static int on(Priority priority, Callable<Integer> task) throws Exception {
+        try (var thread = Executors.newSingleThreadExecutor(priority.of(Thread::new))) {
+            return thread.submit(task).get();
+        }
+    }
+
+    private static int niceness() throws IOException {
+        String status = Files.readString(Path.of("/proc/thread-self/stat"));
+        return Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[16]);
+    }
+}
