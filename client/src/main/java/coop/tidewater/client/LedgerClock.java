@@ -56,7 +56,7 @@ public final class LedgerClock {
     }
 
     /** Whether a new block has been seen just now. */
-    boolean isFresh() {
+    public boolean isFresh() {
         return Attempts.nowMillis() - newest.seenMillis < FRESH_MILLIS;
     }
 

@@ -220,6 +220,16 @@ public sealed interface SharedLink {
                     : new Operation.PayRequest(account, credits, reference, madeSecond);
         }
 
+        /** What an outbox is asked, to pay the {@link #debt} from the signer's account or a treasury. It looks up what is paid of an invoice. */
+        public Operation paymentBy(long signer, long payer, long credits) {
+            Debt debt = debt().orElseThrow();
+            var request = new Operation.PayRequest(account, credits, reference, madeSecond);
+            if (debt instanceof Debt.Invoice invoice && (payer == signer || invoice.debtor() == payer)) {
+                return payer == signer ? request : new Operation.PayFrom(payer, request);
+            }
+            return new Operation.PayDebt(payer, debt, 0, credits, false);
+        }
+
         /** Empty if it leaves the amount open. */
         public Optional<Debt> debt() {
             return amount == 0

@@ -9,6 +9,8 @@
  * RefreshQueue   the proved reads that are still to be made
  * sql/           the connection and the schema
  * notify/        webhooks and Web Push
+ * port/          payments by JSON, for programs on this machine
+ * http/          the server that those two share
  * </pre>
  */
 package coop.tidewater.mirror;

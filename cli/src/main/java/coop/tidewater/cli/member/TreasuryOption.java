@@ -6,7 +6,6 @@ import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.SharedLink;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.proof.Query;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -40,21 +39,13 @@ final class TreasuryOption {
     /** @param paid what the payer says is paid of an invoice so far */
     Operation applyTo(SharedLink.PaymentRequest link, long amount, OptionalLong paid, Acting acting, Session session) {
         Operation payment = link.payment(amount);
-        if (!(payment instanceof Operation.PayRequest request)) {
+        if (!(payment instanceof Operation.PayRequest)) {
             return applyTo((Operation.Transfer) payment, acting.wallet(), session);
         }
         long payer =
                 treasury == null ? acting.signersAccount() : acting.wallet().account(treasury);
-        Debt debt = link.debt().orElseThrow();
-        // The outbox looks up what is paid of an invoice, where it can.
-        if (paid.isEmpty() && debt instanceof Debt.Invoice invoice) {
-            if (treasury == null) {
-                return request;
-            }
-            if (invoice.debtor() == payer) {
-                return new Operation.PayFrom(payer, request);
-            }
-        }
-        return new Operation.PayDebt(payer, debt, paid.orElse(0), amount, false);
+        return paid.isPresent()
+                ? new Operation.PayDebt(payer, link.debt().orElseThrow(), paid.getAsLong(), amount, false)
+                : link.paymentBy(acting.signersAccount(), payer, amount);
     }
 }

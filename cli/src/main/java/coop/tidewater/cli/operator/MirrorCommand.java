@@ -51,6 +51,9 @@ public final class MirrorCommand implements Task {
     @Mixin
     private Online nodes;
 
+    @Mixin
+    private PortOptions port;
+
     @ArgGroup(multiplicity = "1")
     private What what;
 
@@ -141,7 +144,8 @@ public final class MirrorCommand implements Task {
                         door,
                         new PushServices(pushServices.isEmpty() ? PushServices.OF_BROWSERS : pushServices),
                         given));
-        try (Session session = nodes.openForBulkReads();
+        try (var _ = port.open(nodes, isOnce);
+                Session session = nodes.openForBulkReads();
                 var notifier = new Notifier(session.client(), wallet.path(), webhooks, push, this::note)) {
             if (reader != null) {
                 readWith(wallet.key(reader), scope, session.client());

@@ -24,12 +24,14 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.statement.StatementLine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -307,39 +309,67 @@ public final class Outbox {
         }
     }
 
+    /** Is given the opening of a reference before that is sealed. */
+    interface Openings {
+        void keep(Opening opening) throws IOException;
+    }
+
     private UnsignedAction draft(Intention intent, Repeats.Decision decision) throws IOException {
-        Operation operation = decision.operation();
         long number = decision.freeNumber().isPresent()
                 ? reserveFrom(intent.account(), decision.freeNumber().getAsLong(), 1)
                 : reserveNumbers(intent.account(), intent.key(), 1);
+        return draft(intent, decision.operation(), number, payer -> PublicNames.linesOf(client, payer), folder::keep);
+    }
+
+    /** For a {@link KeyedOutbox}, which knows that it is no repeat. */
+    UnsignedAction draftAnew(Intention intent, NumberBlocks numbers, RecentLines lines, Openings openings)
+            throws IOException {
+        Operation operation = newAfter(Optional.empty(), intent, false).operation();
+        return draft(intent, operation, numbers.next(intent), lines, openings);
+    }
+
+    private UnsignedAction draft(
+            Intention intent,
+            Operation operation,
+            long number,
+            LongFunction<List<StatementLine>> lines,
+            Openings openings)
+            throws IOException {
         // A link that is paid once more keeps its plain name.
         Operation signed = operation instanceof Operation.Transfer transfer
                         && intent.operation() instanceof Operation.Transfer
                         && !intent.isPublic()
-                ? sealedUnlessAName(intent.account(), transfer)
+                ? sealedUnlessAName(intent.account(), transfer, lines, openings)
                 : operation;
         return new UnsignedAction(
                 new Member(folder.network(), intent.account(), intent.key(), number, client.clock()),
                 Version1Forms.ifNeeded(signed, client.verifier()));
     }
 
-    private Operation sealedUnlessAName(long payer, Operation.Transfer transfer) throws IOException {
+    private Operation sealedUnlessAName(
+            long payer, Operation.Transfer transfer, LongFunction<List<StatementLine>> lines, Openings openings)
+            throws IOException {
         Optional<List<Long>> otherNames = transfer.reference().isEmpty()
                 ? Optional.empty()
-                : PublicNames.besides(client, payer, transfer.recipient(), transfer.amount(), transfer.reference());
+                : PublicNames.besides(
+                        client, payer, transfer.recipient(), transfer.amount(), transfer.reference(), lines);
         if (otherNames.isEmpty()) {
             return transfer;
         }
         Opening opening = Opening.of(transfer.reference());
-        folder.keep(opening);
+        openings.keep(opening);
         return new SealedReferences(client, payer)
                 .seal(transfer.recipient(), transfer.amount(), opening, otherNames.get());
     }
 
     private Repeats.Decision newAfter(Optional<Sent> last, Intention intent) {
+        return newAfter(last, intent, heedsOtherDevices);
+    }
+
+    private Repeats.Decision newAfter(Optional<Sent> last, Intention intent, boolean searchesStatement) {
         client.readAs(intent.account(), intent.key());
         PaymentPlan plan = PaymentPlan.of(client, intent.account(), intent.operation(), intent.isPartSeen());
-        Repeats.Decision decision = new Repeats(client, folder, intent, plan).after(last, heedsOtherDevices);
+        Repeats.Decision decision = new Repeats(client, folder, intent, plan).after(last, searchesStatement);
         if (!plan.undecided().isEmpty() && !intent.isBesideRent()) {
             throw new OutboxException(new OutboxException.LooksLikeRent(plan.undecided()));
         }

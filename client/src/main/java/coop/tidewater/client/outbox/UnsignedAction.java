@@ -7,6 +7,7 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -44,11 +45,16 @@ record UnsignedAction(Member member, Operation operation) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("nothing was signed");
         } catch (ExecutionException e) {
-            switch (e.getCause()) {
-                case IOException failure -> throw failure;
-                case RuntimeException failure -> throw failure;
-                case null, default -> throw new IllegalStateException(e);
-            }
+            return rethrow(Objects.requireNonNull(e.getCause()));
+        }
+    }
+
+    /** What another thread's step has thrown. */
+    static <T> T rethrow(Throwable thrown) throws IOException {
+        switch (thrown) {
+            case IOException failure -> throw failure;
+            case RuntimeException failure -> throw failure;
+            default -> throw new IllegalStateException(thrown);
         }
     }
 }

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** Tells the references that must not be sealed: the ledger counts a payment for a rent or an invoice only by its plain name. It blocks. */
@@ -35,11 +36,22 @@ public final class PublicNames {
      */
     public static Optional<List<Long>> besides(
             LedgerClient client, long payer, long recipient, long amount, String reference) {
+        return besides(client, payer, recipient, amount, reference, account -> linesOf(client, account));
+    }
+
+    /** The same for a caller that keeps {@link #linesOf}. */
+    public static Optional<List<Long>> besides(
+            LedgerClient client,
+            long payer,
+            long recipient,
+            long amount,
+            String reference,
+            LongFunction<List<StatementLine>> linesOf) {
         Reading<Account> reading = client.readNewest(new Query.OfAccount(payer)).join();
         if (Version1Forms.isInVersion1(client.verifier())) {
             return Optional.empty();
         }
-        List<Long> marks = namesOf(client, payer, reading, recipient, amount).stream()
+        List<Long> marks = namesOf(client, payer, reading, recipient, amount, linesOf).stream()
                 .map(ClaimKey::markOf)
                 .distinct()
                 .toList();
@@ -66,7 +78,12 @@ public final class PublicNames {
 
     /** It reads them all, since asking for one name's hash would let a node guess it. */
     private static List<String> namesOf(
-            LedgerClient client, long payer, Reading<Account> reading, long recipient, long amount) {
+            LedgerClient client,
+            long payer,
+            Reading<Account> reading,
+            long recipient,
+            long amount,
+            LongFunction<List<StatementLine>> linesOf) {
         Account own = reading.value().orElseThrow();
         var names = new ArrayList<String>();
         own.accessAt(reading.block().timeMillis())
@@ -87,16 +104,25 @@ public final class PublicNames {
                             .reversed())
                     .forEach(due -> names.add(due.claim().name()));
         }
+        linesOf.apply(payer).stream()
+                .filter(line -> line.counterparty() == recipient)
+                .map(StatementLine::reference)
+                .forEach(names::add);
+        return names;
+    }
+
+    /** The payer's recent payments that have a plain reference. */
+    public static List<StatementLine> linesOf(LedgerClient client, long payer) {
+        var lines = new ArrayList<StatementLine>();
         try {
             Statement.unopened(client, payer)
                     .limit(SEARCHED_LINES)
-                    .filter(line -> line.change() < 0 && line.counterparty() == recipient)
-                    .map(StatementLine::reference)
-                    .filter(name -> !name.isEmpty() && SealedReference.in(name).isEmpty())
-                    .forEach(names::add);
+                    .filter(line -> line.change() < 0 && !line.reference().isEmpty())
+                    .filter(line -> SealedReference.in(line.reference()).isEmpty())
+                    .forEach(lines::add);
         } catch (CompletionException _) {
             // Old lines that no node gives must not stop a payment.
         }
-        return names;
+        return lines;
     }
 }

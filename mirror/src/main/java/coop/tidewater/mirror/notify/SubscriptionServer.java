@@ -7,11 +7,11 @@ import com.sun.net.httpserver.HttpServer;
 import coop.tidewater.client.Cards;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Reading;
+import coop.tidewater.mirror.http.SmallServer;
 import coop.tidewater.protocol.state.AccountCard;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,13 +19,11 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** {@code GET /v1/push} gives the mirror's key, and {@code POST} takes a {@link PushSubscription}. It serves nothing of the database. */
 final class SubscriptionServer implements AutoCloseable {
     private static final int MAX_OPEN = 256;
-    private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     record Reply(int status, String text) {
         static final Reply SAVED = new Reply(200, "Saved.");
@@ -56,11 +54,7 @@ final class SubscriptionServer implements AutoCloseable {
         this.client = client;
         this.services = push.services();
         this.mirrorKey = mirrorKey;
-        System.setProperty("sun.net.httpserver.maxReqTime", String.valueOf(PATIENCE.toSeconds()));
-        System.setProperty("jdk.httpserver.maxConnections", String.valueOf(4 * MAX_OPEN));
-        this.server = HttpServer.create(push.listen(), MAX_OPEN, "/v1/push", this::serve);
-        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        server.start();
+        this.server = SmallServer.start(push.listen(), "/v1/push", this::serve);
     }
 
     List<Wish> takeWishes() {
@@ -99,7 +93,7 @@ final class SubscriptionServer implements AutoCloseable {
             var wish = new Wish(wanted, card.position(), new CompletableFuture<>());
             return wishes.offer(wish)
                     ? wish.reply
-                            .completeOnTimeout(Reply.BUSY, PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                            .completeOnTimeout(Reply.BUSY, SmallServer.PATIENCE.toSeconds(), TimeUnit.SECONDS)
                             .join()
                     : Reply.BUSY;
         } catch (MalformedException | GeneralSecurityException _) {

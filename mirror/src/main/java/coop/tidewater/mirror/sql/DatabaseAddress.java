@@ -44,6 +44,15 @@ public sealed interface DatabaseAddress {
 
         @Override
         public Connection connect() throws SQLException, IOException {
+            return connect("normal", BUSY_MILLIS);
+        }
+
+        /** From its first write on, no other connection can use the file. It does not wait for one that does. */
+        public Connection connectAlone() throws SQLException, IOException {
+            return connect("exclusive", 0);
+        }
+
+        private Connection connect(String locking, int busyMillis) throws SQLException, IOException {
             if (Files.notExists(file)) {
                 Files.createFile(
                         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
@@ -52,7 +61,8 @@ public sealed interface DatabaseAddress {
             pragmas.setProperty("journal_mode", "wal"); // Readers and the writer do not wait for each other.
             pragmas.setProperty("synchronous", "full");
             pragmas.setProperty("secure_delete", "true");
-            pragmas.setProperty("busy_timeout", String.valueOf(BUSY_MILLIS));
+            pragmas.setProperty("busy_timeout", String.valueOf(busyMillis));
+            pragmas.setProperty("locking_mode", locking);
             pragmas.setProperty("cache_size", "-131072"); // KiB
             return DriverManager.getConnection("jdbc:sqlite:" + file.toUri(), pragmas);
         }

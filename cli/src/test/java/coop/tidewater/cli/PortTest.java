@@ -1,0 +1,270 @@
+package coop.tidewater.cli;
+
+import static coop.tidewater.cli.PortCaller.transfer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Patience;
+import coop.tidewater.client.outbox.Outbox;
+import coop.tidewater.mirror.port.PortServer;
+import coop.tidewater.node.config.LoopbackPorts;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.proof.Query;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(300)
+class PortTest {
+    private static final long ALICE = 0;
+    private static final long BOB = 1;
+    private static final long CAROL = 2;
+    private static final long STEWARD = 3;
+
+    private static SmallNetwork network;
+    private static LedgerClient client;
+    private static Path till;
+    private static PortServer server;
+    private static PortCaller caller;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws IOException {
+        network = new SmallNetwork(folder);
+        client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD);
+        till = folder.resolve("till");
+        server = serverOf(client, till);
+        caller = new PortCaller(till, server.port());
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        server.close();
+        client.close();
+        network.close();
+    }
+
+    @Test
+    void aKeyPaysOnceAndForOneOperationOnly() throws IOException, InterruptedException, ExecutionException {
+        long before = balanceOf(ALICE);
+        String body = transfer(ALICE, BOB, 5, ", \"reference\": \"Äpfel\"");
+        List<JsonNode> answers = all(20, _ -> caller.perform("once", body));
+
+        assertThat(answers).containsOnly(answers.getFirst());
+        assertThat(answers.getFirst().path("outcome").asString()).isEqualTo("done");
+        assertThat(caller.perform("\"once\"", body.replace("}", ", \"public\": false }")))
+                .isEqualTo(answers.getFirst());
+        assertThat(caller.send(caller.to("/v1/operations/once"))).isEqualTo(answers.getFirst());
+        assertThat(statusOf(caller.perform("once", body.replace(": 5", ": 6")))).isEqualTo(422);
+        assertThat(statusOf(caller.perform("twice", body))).isEqualTo(200);
+        assertThat(statusOf(caller.send(caller.to("/v1/operations/never")))).isEqualTo(404);
+        assertThat(balanceOf(ALICE)).isEqualTo(before - 10);
+
+        Files.write(network.folder.resolve("once.receipt"), caller.bytesOf(caller.to("/v1/operations/once/receipt")));
+        assertThat(network.succeeds("verify @once.receipt")).contains("pays 5 credits", "Äpfel");
+        assertThat(caller.perform("much", transfer(ALICE, BOB, 5_000, "")).toString())
+                .contains("402", "insufficient-funds");
+        assertThatThrownBy(() -> serverOf(client, till)).hasMessageContaining("in use");
+    }
+
+    @Test
+    void debtsAndLinksArePaidByNameAndOnce() throws IOException, InterruptedException {
+        String invoice = linkIn(network.succeeds("claim invoice alice Heating 30 --as steward"));
+        network.succeeds("claim accept steward Heating 30 --as alice");
+        String request = linkIn(network.succeeds("link request bob 4 --reference Eggs"));
+        long before = balanceOf(ALICE);
+
+        assertThat(caller.perform("debt", transfer(ALICE, STEWARD, 10, "")).toString())
+                .contains("409", "Heating");
+        assertThat(statusOf(caller.perform("debt", transfer(ALICE, STEWARD, 10, ", \"reference\": \"Heating\""))))
+                .isEqualTo(200);
+        assertThat(statusOf(caller.perform("rest", paying(invoice, 20)))).isEqualTo(200);
+        assertThat(statusOf(caller.perform("beyond", paying(invoice, 20)))).isEqualTo(402);
+        assertThat(statusOf(caller.perform("eggs", paying(request, 5)))).isEqualTo(400);
+        assertThat(statusOf(caller.perform("eggs", paying(request, 4)))).isEqualTo(200);
+        assertThat(statusOf(caller.perform("eggs-again", paying(request, 4)))).isEqualTo(402);
+        assertThat(balanceOf(ALICE)).isEqualTo(before - 34);
+    }
+
+    @Test
+    void anotherDeviceThatTakesItsNumbersCostsNoPayment() throws IOException, InterruptedException {
+        for (int round = 0; round < 3; round++) {
+            assertThat(statusOf(caller.perform("shared" + round, transfer(ALICE, BOB, 1, ""))))
+                    .isEqualTo(200);
+            network.succeeds("pay bob 1 --as alice --public --reference round" + round);
+        }
+    }
+
+    @Test
+    void strangersBrowsersAndBadInputMoveNothing() throws IOException, InterruptedException {
+        long before = balanceOf(ALICE);
+        String path = "/v1/operations";
+        String good = transfer(ALICE, BOB, 1, "");
+        Map<List<String>, Integer> byHeader = Map.of(
+                List.of("Authorization", "Bearer " + "0".repeat(64)), 401,
+                List.of("Origin", "null"), 403,
+                List.of("Sec-Fetch-Site", "same-origin"), 403,
+                List.of("Content-Type", "text/plain"), 415,
+                List.of("Idempotency-Key", "a b"), 400);
+        for (var bad : byHeader.entrySet()) {
+            var request = caller.posting(path, "bad", good)
+                    .setHeader(bad.getKey().getFirst(), bad.getKey().getLast());
+            assertThat(statusOf(caller.send(request))).as("%s", bad).isEqualTo(bad.getValue());
+        }
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+            socket.getOutputStream()
+                    .write(
+                            "GET /v1/operations/once HTTP/1.1\r\nHost: shop.example\r\nAuthorization: Bearer %s\r\nConnection: close\r\n\r\n"
+                                    .formatted(caller.token())
+                                    .getBytes(UTF_8));
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 403");
+        }
+        assertThat(statusOf(caller.perform("bad", transfer(CAROL, BOB, 1, "")))).isEqualTo(403);
+        assertThat(statusOf(caller.perform("bad", good + " ".repeat(1 << 20)))).isEqualTo(413);
+        assertThat(statusOf(caller.perform("bad", ""))).isEqualTo(400);
+        assertThat(statusOf(caller.send(caller.posting(path + "?deadline=1", "bad", good))))
+                .isEqualTo(400);
+        String batch =
+                "[{\"key\": \"bad\", \"operation\": %s}, {\"key\": \"worse\", \"operation\": {}}]".formatted(good);
+        assertThat(caller.send(caller.posting("/v1/batch", "", batch)).toString())
+                .contains("400", "item 2");
+        assertThat(statusOf(caller.send(caller.to(path + "/bad")))).isEqualTo(404);
+        assertThat(balanceOf(ALICE)).isEqualTo(before);
+        assertThat(caller.send(caller.to("/openapi.json")).path("paths").propertyNames())
+                .contains(path, "/v1/batch");
+    }
+
+    @Test
+    void aKeyThatWasAnsweredWithNoStaysUnpaidWhenTheNodesAreBack(@TempDir Path folder)
+            throws IOException, InterruptedException {
+        long before = balanceOf(ALICE);
+        Map<String, FalseNode.Script> liars = Map.of(
+                "unsent", _ -> new byte[0],
+                "expired", asked -> asked.request() instanceof Request.Submit ? new byte[0] : network.ask(asked));
+        for (var liar : liars.entrySet()) {
+            try (var node = new FalseNode(liar.getValue());
+                    var misled = LedgerClient.of(
+                            client.verifier().network(), List.of(Endpoint.parse(node.listen())), Patience.STANDARD);
+                    var first = serverOf(misled, folder)) {
+                assertThat(new PortCaller(folder, first.port())
+                                .insist("/v1/operations?deadline=5", liar.getKey(), transfer(ALICE, BOB, 1, ""))
+                                .toString())
+                        .contains("402", "\"outcome\":\"" + liar.getKey());
+            }
+            try (var second = serverOf(client, folder)) {
+                assertThat(statusOf(new PortCaller(folder, second.port())
+                                .perform(liar.getKey(), transfer(ALICE, BOB, 1, ""))))
+                        .isEqualTo(402);
+            }
+        }
+        assertThat(balanceOf(ALICE)).isEqualTo(before);
+    }
+
+    @Test
+    void theMirrorIsKilledAmidPaymentsAndNoneIsMadeTwice()
+            throws IOException, InterruptedException, ExecutionException {
+        int lanes = 30;
+        int each = 12;
+        int port = LoopbackPorts.firstOf(1);
+        var killed = new PortCaller(network.wallet().path(), port);
+        String line = "mirror --account carol --pay-as carol --pay-port " + port;
+        var answered = new Semaphore(0);
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<List<Long>> paying = threads.submit(() -> all(lanes, lane -> {
+                long done = 0;
+                for (int payment = 0; payment < each; payment++) {
+                    Thread.sleep(Duration.ofMillis(7L * lane));
+                    JsonNode answer =
+                            killed.insist("/v1/operations", lane + "." + payment, transfer(CAROL, BOB, 1, ""));
+                    done += statusOf(answer) == 200 ? 1 : 0;
+                    answered.release();
+                }
+                return done;
+            }));
+            for (int kill = 0; kill < 3; kill++) {
+                try (var _ = RunningCommand.start(network, line)) {
+                    answered.acquire(2 * lanes + 7 * kill);
+                }
+            }
+            try (var _ = RunningCommand.start(network, line)) {
+                assertThat(paying.get()).containsOnly((long) each);
+            }
+        }
+        assertThat(statusOf(caller.perform("after-kills", transfer(ALICE, BOB, 1, ""))))
+                .isEqualTo(200);
+        assertThat(balanceOf(CAROL)).isEqualTo(1_000 - lanes * each);
+    }
+
+    private interface Lane<T> {
+        T run(int number) throws IOException, InterruptedException;
+    }
+
+    private static <T> List<T> all(int count, Lane<T> lane) throws InterruptedException {
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            return threads
+                    .invokeAll(IntStream.range(0, count)
+                            .<Callable<T>>mapToObj(number -> () -> lane.run(number))
+                            .toList())
+                    .stream()
+                    .map(Future::resultNow)
+                    .toList();
+        }
+    }
+
+    private static PortServer serverOf(LedgerClient nodes, Path folder) throws IOException {
+        return new PortServer(
+                0,
+                nodes,
+                new Outbox(nodes, folder),
+                Map.of(ALICE, network.wallet().key("alice").secret()));
+    }
+
+    private static String linkIn(String said) {
+        return said.lines()
+                .filter(line -> line.contains("#go/"))
+                .findFirst()
+                .orElseThrow()
+                .replaceAll(".*#go/", "#go/");
+    }
+
+    private static String paying(String link, long amount) {
+        return "{\"kind\": \"payLink\", \"from\": \"0-98\", \"link\": \"%s\", \"amount\": %d}".formatted(link, amount);
+    }
+
+    private static int statusOf(JsonNode answer) {
+        return answer.path("status").asInt();
+    }
+
+    private static long balanceOf(long account) {
+        // A node may be a block behind the one that the command has used.
+        long askedMillis = System.currentTimeMillis();
+        while (true) {
+            var reading = client.read(new Query.OfAccount(account)).join();
+            if (reading.block().timeMillis() >= askedMillis - 500) {
+                return reading.value().orElseThrow().balance();
+            }
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package coop.tidewater.mirror.port;
+
+import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Due;
+import coop.tidewater.client.Ending;
+import coop.tidewater.client.outbox.KeyedOutbox;
+import coop.tidewater.client.outbox.KeyedStore;
+import coop.tidewater.client.outbox.OutboxException;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.proof.Receipt;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Only a payment that is made has the status 200, so a program that looks no further cannot take anything else for one. */
+record PortAnswer(int status, ObjectNode json) {
+    private static final String REPEAT = ". Repeat the request, with the same key";
+
+    static PortAnswer of(KeyedStore.Filed filed) {
+        return switch (filed.ending().orElseThrow()) {
+            case Ending.Applied(Action action, Receipt receipt) -> of(action, receipt);
+            case Ending.Never why -> {
+                PortAnswer never = outcome(402, nameOf(why));
+                never.json.put("detail", "it was not applied and never will be. To try again, use a new key");
+                yield never;
+            }
+        };
+    }
+
+    private static PortAnswer of(Action action, Receipt receipt) {
+        Verdict verdict = receipt.outcome().verdict();
+        PortAnswer answer = verdict == Verdict.APPROVED
+                ? outcome(202, "approved")
+                : receipt.outcome().succeeded() ? outcome(200, "done") : outcome(402, "refused");
+        answer.json
+                .put("verdict", nameOf(verdict))
+                .put("detail", verdict.reason())
+                .put("position", receipt.position())
+                .put(
+                        "time",
+                        Instant.ofEpochMilli(receipt.block().header().timeMillis())
+                                .toString())
+                .put("action", HexFormat.of().formatHex(action.bytes()))
+                .put("receipt", HexFormat.of().formatHex(SqliteKeys.bytesOf(receipt::encode)));
+        return answer;
+    }
+
+    static PortAnswer of(Throwable failure) {
+        return switch (failure) {
+            case CompletionException wrapped when wrapped.getCause() != null -> of(wrapped.getCause());
+            case KeyedOutbox.KeyTakenException taken -> error(422, "key-taken", String.valueOf(taken.getMessage()));
+            case OutboxException refused -> of(refused);
+            default -> error(503, "unknown", failure.getMessage() + REPEAT);
+        };
+    }
+
+    private static PortAnswer of(OutboxException refused) {
+        return switch (refused.reason()) {
+            case OutboxException.LooksLikeRent(List<Due> offers) -> {
+                PortAnswer answer = error(
+                        409,
+                        "debt-unnamed",
+                        "the payer owes the payee these. Give one's name as the reference, or set besideDebts");
+                var names = answer.json.putArray("debts");
+                offers.stream().map(due -> due.claim().name()).distinct().forEach(names::add);
+                yield answer;
+            }
+            case OutboxException.PaidBefore _ -> error(409, "paid-before", String.valueOf(refused.getMessage()));
+            default -> error(503, "unknown", refused.getMessage() + REPEAT);
+        };
+    }
+
+    static PortAnswer noKeyFor(long account) {
+        return error(403, "no-key", "the mirror was not started with --pay-as a key of " + AccountName.of(account));
+    }
+
+    static PortAnswer malformed(IllegalArgumentException why) {
+        return error(400, "malformed", String.valueOf(why.getMessage()));
+    }
+
+    static PortAnswer error(int status, String name, String detail) {
+        return new PortAnswer(status, withStatus(status).put("error", name).put("detail", detail));
+    }
+
+    private static PortAnswer outcome(int status, String name) {
+        return new PortAnswer(status, withStatus(status).put("outcome", name));
+    }
+
+    private static ObjectNode withStatus(int status) {
+        return PortOperation.JSON.createObjectNode().put("status", status);
+    }
+
+    private static String nameOf(Enum<?> choice) {
+        return choice.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,149 @@
+package coop.tidewater.mirror.port;
+
+import static coop.tidewater.mirror.port.PortOperation.require;
+
+import coop.tidewater.client.Deadline;
+import coop.tidewater.client.Ending;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.outbox.Intention;
+import coop.tidewater.client.outbox.KeyedOutbox;
+import coop.tidewater.client.outbox.KeyedStore;
+import coop.tidewater.client.outbox.OutboxFolder;
+import coop.tidewater.protocol.crypto.SigningKey;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/** Bad input is an {@link IllegalArgumentException}, which comes before anything is signed. Every other failure is an answer. */
+final class PortCalls {
+    static final int MAX_BATCH = 1_000;
+
+    /** Ten seconds of the rate that it is made for. */
+    private static final int MAX_OPEN = 20_000;
+
+    private static final Pattern KEY = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
+    private static final Set<String> OF_BATCH_ITEM = Set.of("key", "operation");
+
+    /** The request is at fault in a way that only a new key shows. */
+    private static final class Unfit extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final transient PortAnswer answer;
+
+        Unfit(PortAnswer answer) {
+            this.answer = answer;
+        }
+    }
+
+    private record Keyed(String key, PortOperation operation) {}
+
+    private final LedgerClient client;
+    private final KeyedOutbox outbox;
+    private final Map<Long, SigningKey> signers;
+    private final Semaphore room = new Semaphore(MAX_OPEN);
+
+    PortCalls(LedgerClient client, KeyedOutbox outbox, Map<Long, SigningKey> signers) {
+        this.client = client;
+        this.outbox = outbox;
+        this.signers = signers;
+    }
+
+    PortAnswer perform(String key, JsonNode operation, Optional<Deadline> deadline) {
+        return perform(new Keyed(checked(key), PortOperation.of(operation)), deadline);
+    }
+
+    /** The whole list is checked before any of it is signed. Each then succeeds or fails by itself, in any order. */
+    List<PortAnswer> performAll(JsonNode items, Optional<Deadline> deadline) {
+        require(items.isArray() && items.size() <= MAX_BATCH, "a batch is a JSON array of at most " + MAX_BATCH);
+        var keys = new HashSet<String>();
+        List<Keyed> all = items.valueStream().map(item -> itemOf(item, keys)).toList();
+        return all.stream()
+                .map(each -> CompletableFuture.supplyAsync(() -> perform(each, deadline), Thread::startVirtualThread))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
+    }
+
+    private static Keyed itemOf(JsonNode item, Set<String> earlierKeys) {
+        int number = earlierKeys.size() + 1;
+        try {
+            PortOperation.requireOnly(OF_BATCH_ITEM, item);
+            String key = checked(PortOperation.textIn(item, "key"));
+            require(earlierKeys.add(key), "an earlier item has the same key");
+            return new Keyed(key, PortOperation.of(item.path("operation")));
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("item " + number + ": " + e.getMessage(), e);
+        }
+    }
+
+    private PortAnswer perform(Keyed asked, Optional<Deadline> deadline) {
+        PortAnswer answer = answering(() -> PortAnswer.of(
+                outbox.perform(asked.key, asked.operation.digest(), () -> intentionOf(asked.operation), deadline)));
+        answer.json().put("key", asked.key);
+        return answer;
+    }
+
+    private Intention intentionOf(PortOperation operation) {
+        SigningKey key = signers.get(operation.from());
+        if (key == null) {
+            throw new Unfit(PortAnswer.noKeyFor(operation.from()));
+        }
+        try {
+            return operation.intentionOf(key, client);
+        } catch (IllegalArgumentException e) {
+            throw new Unfit(PortAnswer.malformed(e));
+        }
+    }
+
+    PortAnswer outcomeOf(String key) {
+        checked(key);
+        PortAnswer answer = answering(() -> outbox.outcomeOf(key)
+                .map(PortAnswer::of)
+                .orElseGet(() -> PortAnswer.error(404, "not-found", "no request with that key has been taken so far")));
+        answer.json().put("key", key);
+        return answer;
+    }
+
+    /** For {@code commons verify}. */
+    Optional<byte[]> receiptFileOf(String key) throws IOException {
+        Optional<KeyedStore.Filed> filed = outbox.outcomeOf(checked(key));
+        return filed.flatMap(KeyedStore.Filed::ending).orElse(null) instanceof Ending.Applied applied
+                ? Optional.of(client.fileOf(
+                                applied.action(),
+                                applied.receipt(),
+                                filed.orElseThrow().opening())
+                        .bytes())
+                : Optional.empty();
+    }
+
+    private PortAnswer answering(OutboxFolder.Step<PortAnswer> step) {
+        if (!room.tryAcquire()) {
+            return PortAnswer.error(
+                    503, "unknown", "too many operations are open. Repeat the request, with the same key");
+        }
+        try {
+            return step.take();
+        } catch (Unfit unfit) {
+            return new PortAnswer(unfit.answer.status(), unfit.answer.json().deepCopy());
+        } catch (IOException | RuntimeException failure) {
+            return PortAnswer.of(failure);
+        } finally {
+            room.release();
+        }
+    }
+
+    private static String checked(String key) {
+        require(
+                KEY.matcher(key).matches(),
+                "an idempotency key begins with a letter or digit, and has at most 128 of those and . _ : -");
+        return key;
+    }
+}
