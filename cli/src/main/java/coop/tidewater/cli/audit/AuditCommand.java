@@ -182,6 +182,10 @@ public final class AuditCommand implements Task {
     }
 
     private void report(Audit.Report report) {
+        home.tell(json -> json.put("blocks", report.blocks())
+                .put("actions", report.actions())
+                .put("replayed", report.replayed())
+                .put("position", report.newest().position()));
         PrintWriter out = spec.commandLine().getOut();
         out.printf(
                 "Nothing differs in %d blocks with %d actions, up to position %d.%n",

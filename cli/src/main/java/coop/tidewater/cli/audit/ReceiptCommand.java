@@ -7,6 +7,7 @@ import coop.tidewater.cli.sheet.ReceiptLog;
 import coop.tidewater.cli.sheet.RunFolder;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.LedgerClient;
@@ -61,8 +62,10 @@ public final class ReceiptCommand implements Task {
             file.verify(client.verifier().network());
             WholeFile.publish(out, file.bytes());
             online.home()
-                    .say(Words.of(file.transaction(), file.receipt(), session.unit())
-                            + "\nThe receipt is verified, and saved in " + out);
+                    .tell(
+                            Words.of(file.transaction(), file.receipt(), session.unit())
+                                    + "\nThe receipt is verified, and saved in " + out,
+                            json -> Facts.put(file, json.put("file", out.toString())));
         }
     }
 

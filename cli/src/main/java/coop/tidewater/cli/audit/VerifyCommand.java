@@ -4,6 +4,7 @@ import coop.tidewater.cli.options.Offline;
 import coop.tidewater.cli.options.Task;
 import coop.tidewater.cli.sheet.SavedStatement;
 import coop.tidewater.cli.sheet.StatementFormat;
+import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.PollWords;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.ReceiptFile;
@@ -46,17 +47,16 @@ public final class VerifyCommand implements Task {
                     "a statement",
                     (_, network) -> ofStatement(format.orElse(StatementFormat.CSV), network));
         } else if (TallyProof.begins(contents)) {
-            offline.check(
-                    file, contents, "a tally", (bytes, network) -> PollWords.of(TallyProof.verify(bytes, network)));
+            offline.check(file, contents, "a tally", this::ofTally);
         } else if (StatementProof.begins(contents)) {
             offline.check(
                     file,
                     contents,
                     "a statement's proof",
-                    (bytes, network) -> SavedStatement.summaryOf(StatementProof.verify(bytes, network))
+                    (bytes, network) -> summaryOf(StatementProof.verify(bytes, network))
                             + "\nThis checked no CSV or OFX file. To check one, name that.");
         } else {
-            offline.check(file, contents, "a receipt", VerifyCommand::ofReceipt);
+            offline.check(file, contents, "a receipt", this::ofReceipt);
         }
     }
 
@@ -64,12 +64,27 @@ public final class VerifyCommand implements Task {
         var proof = StatementProof.verify(
                 Files.readAllBytes(proofFile != null ? proofFile : SavedStatement.findProof(file)), network);
         SavedStatement.requireAsProved(file, format, proof.statement(), network);
+        return summaryOf(proof);
+    }
+
+    private String summaryOf(StatementProof proof) {
+        offline.home()
+                .tell(json -> Facts.put(
+                        proof.statement(),
+                        json.put("openingBalance", proof.statement().read(_ -> {}))));
         return SavedStatement.summaryOf(proof);
     }
 
-    private static String ofReceipt(byte[] bytes, Hash network) {
+    private String ofTally(byte[] bytes, Hash network) {
+        TallyProof tally = TallyProof.verify(bytes, network);
+        offline.home().tell(json -> Facts.put(tally, json));
+        return PollWords.of(tally);
+    }
+
+    private String ofReceipt(byte[] bytes, Hash network) {
         var whole = ReceiptFile.fromBytes(bytes);
         Roster roster = whole.verify(network);
+        offline.home().tell(json -> Facts.put(whole, json));
         CertifiedHeader block = whole.receipt().block();
         return "%s\nIt is in block %d of %s, which %d of %d nodes signed. Only a rescue of the network can have undone that."
                 .formatted(

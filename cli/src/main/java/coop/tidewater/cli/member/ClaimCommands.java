@@ -6,6 +6,7 @@ import coop.tidewater.cli.options.OutputFile;
 import coop.tidewater.cli.sheet.ClaimSheet;
 import coop.tidewater.cli.user.ClaimWords;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
@@ -290,8 +291,8 @@ public final class ClaimCommands {
             Dues dues = duesOf(account, online, session);
             if (isOfSettled) {
                 List<Due> settled = dues.settled();
-                show("Settled", settled, online, session);
-                show("Refunds of those", refundsOf(settled, dues), online, session);
+                show("settled", "Settled", settled, online, session);
+                show("refunds", "Refunds of those", refundsOf(settled, dues), online, session);
                 return;
             }
             Dues.Receivables receivables = dues.receivables();
@@ -299,21 +300,34 @@ public final class ClaimCommands {
             Map<Boolean, List<Due>> owed = receivables.owed().stream()
                     .filter(due -> !due.isAhead())
                     .collect(Collectors.partitioningBy(due -> due.claim().consent() == Claim.Consent.ACCEPTED));
-            show("Owed to it", owed.getOrDefault(true, List.of()), online, session);
-            show("Asked of others, and not accepted", owed.getOrDefault(false, List.of()), online, session);
+            show("owedToIt", "Owed to it", owed.getOrDefault(true, List.of()), online, session);
             show(
+                    "askedByIt",
+                    "Asked of others, and not accepted",
+                    owed.getOrDefault(false, List.of()),
+                    online,
+                    session);
+            show(
+                    "promised",
                     "Promised monthly, by anybody who likes, and not yet collected",
                     receivables.promised(),
                     online,
                     session);
-            show("Owed by it", debts.stream().filter(due -> !due.isAhead()).toList(), online, session);
+            show(
+                    "owedByIt",
+                    "Owed by it",
+                    debts.stream().filter(due -> !due.isAhead()).toList(),
+                    online,
+                    session);
             List<Due> ahead = Stream.concat(receivables.owed().stream(), debts.stream())
                     .filter(Due::isAhead)
                     .toList();
             if (!ahead.isEmpty()) {
-                show("Partly paid ahead, and not owed yet", ahead, online, session);
+                show("paidAhead", "Partly paid ahead, and not owed yet", ahead, online, session);
+            } else {
+                online.home().beginList("paidAhead");
             }
-            show("Asked of it, by anybody who likes, and not accepted", dues.offered(), online, session);
+            show("askedOfIt", "Asked of it, by anybody who likes, and not accepted", dues.offered(), online, session);
         }
     }
 
@@ -350,7 +364,7 @@ public final class ClaimCommands {
                     .filter(due -> due.isInArrearsOn(today))
                     .toList();
             if (out == null) {
-                show("In arrears", late, online, session);
+                show("arrears", "In arrears", late, online, session);
             } else {
                 ClaimSheet.write(out, late, session.unit());
                 online.home().say(summaryOf("In arrears", late, session));
@@ -368,13 +382,11 @@ public final class ClaimCommands {
         return session.duesOf(number);
     }
 
-    private static void show(String title, List<Due> dues, Online online, Session session) {
+    private static void show(String field, String title, List<Due> dues, Online online, Session session) {
         Unit unit = session.unit();
-        online.home()
-                .say(Stream.concat(
-                                Stream.of(summaryOf(title, dues, session)),
-                                dues.stream().map(due -> "  " + ClaimWords.of(due, unit)))
-                        .collect(Collectors.joining(System.lineSeparator())));
+        online.home().say(summaryOf(title, dues, session));
+        online.home().beginList(field);
+        dues.forEach(due -> online.home().item("  " + ClaimWords.of(due, unit), json -> Facts.put(due, json)));
     }
 
     /** Anybody can promise more than there is, so the sum may not fit. */

@@ -5,6 +5,7 @@ import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.SetCreditLimit;
 import coop.tidewater.protocol.proof.Query;
@@ -39,16 +40,21 @@ public final class CreditCommands {
         try (Session session = online.open()) {
             int coop = session.card(steward).coop();
             Unit unit = session.unit();
+            home.beginList("limits");
             session.list(
                     Sorts.CREDIT_LINES,
                     steward,
                     "such account",
-                    (account, line) -> home.say(AccountName.of(account) + " has a limit of " + unit.format(line.limit())
-                            + (line.backed() > line.limit()
-                                    ? ", and owed " + unit.format(line.backed()) + " when that was set"
-                                    : "")));
+                    (account, line) -> home.item(
+                            AccountName.of(account) + " has a limit of " + unit.format(line.limit())
+                                    + (line.backed() > line.limit()
+                                            ? ", and owed " + unit.format(line.backed()) + " when that was set"
+                                            : ""),
+                            json -> json.setAll(Json.ofEntry(account, line))));
             CoopCredit backing =
                     session.find(new Query.OfCoop(coop), "co-op " + coop).backing();
+            home.tell(json ->
+                    json.put("coop", coop).put("backed", backing.backed()).put("ceiling", backing.ceiling()));
             home.say("Co-op %d backs %s, of a ceiling of %s (proved at %s)."
                     .formatted(coop, unit.format(backing.backed()), unit.format(backing.ceiling()), session.asOf()));
         }

@@ -22,7 +22,12 @@ public final class DiscoverCommand implements Task {
         try (Session session = online.open()) {
             List<Discovery.Found> found = session.client().discover().join();
             online.home().wallet().saveDiscovered(found);
-            found.forEach(node -> online.home().say("  " + node.endpoint() + "  " + node.roundTripMillis() + " ms"));
+            online.home().beginList("nodes");
+            found.forEach(node -> online.home()
+                    .item(
+                            "  " + node.endpoint() + "  " + node.roundTripMillis() + " ms",
+                            json -> json.put("address", node.endpoint().toString())
+                                    .put("roundTripMillis", node.roundTripMillis())));
             online.home()
                     .say(
                             found.isEmpty()

@@ -49,18 +49,23 @@ public final class KeyCommands {
         NewKey key = account == null
                 ? NewKey.forEnrolment(secret)
                 : NewKey.forRotation(secret, home.wallet().account(account));
-        home.say(key.code());
+        home.tell(key.code(), json -> json.put("code", key.code()));
         home.requireWritten();
     }
 
     @Command(name = "list", description = "List your keys: name, account, public key.")
     void list(@Mixin Home home) throws IOException {
+        home.beginList("keys");
         for (Wallet.Key key : home.wallet().keys()) {
-            home.say("%-12s %-10s %s"
-                    .formatted(
-                            key.name(),
-                            key.account().map(AccountName::of).orElse("-"),
-                            key.secret().publicKey()));
+            home.item(
+                    "%-12s %-10s %s"
+                            .formatted(
+                                    key.name(),
+                                    key.account().map(AccountName::of).orElse("-"),
+                                    key.secret().publicKey()),
+                    json -> json.put("name", key.name())
+                            .put("account", key.account().map(AccountName::of).orElse(null))
+                            .put("key", key.secret().publicKey().toString()));
         }
     }
 

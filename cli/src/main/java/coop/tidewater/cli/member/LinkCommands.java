@@ -208,14 +208,24 @@ public final class LinkCommands {
             throws IOException {
         try (Session session = online.open()) {
             SharedLink.PaymentRequest request = requestIn(link, online.home().wallet());
-            online.home().say(describe(request, session));
-            request.code().ifPresent(code -> online.home().say(standingOf(request, code, session)));
+            online.home()
+                    .tell(
+                            describe(request, session),
+                            json -> json.put("account", AccountName.of(request.account()))
+                                    .put(
+                                            "name",
+                                            request.card().map(NameCard::name).orElse(null))
+                                    .put("amount", request.amount() == 0 ? null : (Long) request.amount())
+                                    .put("reference", request.reference())
+                                    .put("invoice", request.code().isPresent()));
+            request.code().ifPresent(code -> online.home().say(standingOf(request, code, session, online.home())));
             if (payer != null && request.debt().orElse(null) instanceof Debt.Request asked) {
                 long account = online.home().wallet().account(payer);
                 boolean isOpen = session.duesOf(account)
                         .find(asked)
                         .filter(Claim::isOpen)
                         .isPresent();
+                online.home().tell(json -> json.put("paidByLink", !isOpen));
                 online.home()
                         .say(AccountName.of(account)
                                 + (isOpen
@@ -226,7 +236,7 @@ public final class LinkCommands {
     }
 
     /** From the creditor's tree, or else from the debtor's. */
-    private static String standingOf(SharedLink.PaymentRequest invoice, ClaimCode code, Session session) {
+    private static String standingOf(SharedLink.PaymentRequest invoice, ClaimCode code, Session session, Home home) {
         ClaimKey key = ClaimKey.of(code.debtor(), invoice.reference(), ClaimKey.INVOICE);
         var views = new ArrayList<List<Query<Claim>>>(
                 List.of(List.of(new Query.OfEntry<>(Sorts.CLAIMS, invoice.account(), key))));
@@ -238,10 +248,11 @@ public final class LinkCommands {
         }
         for (List<Query<Claim>> view : views) {
             try {
-                return view.stream()
+                Optional<Claim> found = view.stream()
                         .flatMap(query -> session.read(query).value().stream())
-                        .findFirst()
-                        .map(open ->
+                        .findFirst();
+                home.tell(json -> json.put("left", found.map(Claim::left).orElse(0L)));
+                return found.map(open ->
                                 "It is an invoice, of which " + session.unit().format(open.left()) + " is left.")
                         .orElse("It is an invoice that is paid or withdrawn. Nothing is left to pay.");
             } catch (CompletionException failure) {
@@ -336,7 +347,8 @@ public final class LinkCommands {
     }
 
     static void print(Home home, SharedLink link, @Nullable String page) {
-        home.say(link.format(pageOf(home, page)));
+        String written = link.format(pageOf(home, page));
+        home.tell(written, json -> json.put("link", written));
         home.requireWritten();
     }
 

@@ -1,11 +1,13 @@
 package coop.tidewater.cli.member;
 
 import coop.tidewater.cli.options.Online;
+import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Rents;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Months;
@@ -14,6 +16,9 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -46,15 +51,23 @@ public final class ListCommands {
         Home home = online.home();
         String name = "space " + space;
         try (Session session = online.open()) {
+            home.beginList("entries");
             long count = session.list(
                     Sorts.LISTINGS,
                     space,
                     name,
-                    (account, listing) ->
-                            home.say(AccountName.of(account) + (listing.isBan() ? " is banned" : " is invited")));
+                    (account, listing) -> home.item(
+                            AccountName.of(account) + (listing.isBan() ? " is banned" : " is invited"),
+                            json -> json.setAll(Json.ofEntry(account, listing))));
             if (session.governance().roster().version() >= Version.FOURTH) {
                 count += session.list(
-                        Sorts.INVITED, space, name, (account, _) -> home.say(AccountName.of(account) + " is invited"));
+                        Sorts.INVITED,
+                        space,
+                        name,
+                        (account, _) -> home.item(
+                                AccountName.of(account) + " is invited",
+                                json -> json.put("account", AccountName.of(account))
+                                        .put("role", "invited")));
             } else {
                 home.warn("until the network has voted for version 4, invitations within a co-op are not listed");
             }
@@ -72,17 +85,23 @@ public final class ListCommands {
         String name = "account " + AccountName.of(landlord);
         try (Session session = online.open()) {
             session.find(new Query.OfAccount(landlord), name);
+            online.home().beginList("entries");
             var all = new TreeMap<Long, String>();
+            var rents = new HashMap<Long, List<Rents.Running>>();
             for (Rents.Running each : session.duesOf(landlord).rents().toIt()) {
                 each.mandate().ifPresent(mandate -> {
                     boolean isExact = each.rent().steps().stream().allMatch(step -> step.amount() == mandate.amount());
+                    rents.computeIfAbsent(each.party(), _ -> new ArrayList<>()).add(each);
                     all.merge(
                             each.party(),
                             describe(mandate, isExact ? "" : "up to ", unit),
                             (some, next) -> some + ";" + next);
                 });
             }
-            all.forEach((payer, words) -> online.home().say(AccountName.of(payer) + words));
+            all.forEach((payer, words) -> online.home().item(AccountName.of(payer) + words, json -> {
+                var ofPayer = json.put("account", AccountName.of(payer)).putArray("rents");
+                rents.getOrDefault(payer, List.of()).forEach(rent -> Facts.put(rent, ofPayer.addObject()));
+            }));
             sayThatIsAll(all.size(), name, online.home(), session);
         }
     }
@@ -119,8 +138,14 @@ public final class ListCommands {
         };
         Home home = online.home();
         try (Session session = online.open()) {
+            home.beginList("entries");
             long count = session.list(
-                    sort, owner, name, (account, value) -> home.say(AccountName.of(account) + words.apply(value)));
+                    sort,
+                    owner,
+                    name,
+                    (account, value) -> home.item(
+                            AccountName.of(account) + words.apply(value),
+                            json -> json.setAll(Json.ofEntry(account, value))));
             sayThatIsAll(count, name, home, session);
         }
     }

@@ -7,12 +7,14 @@ import coop.tidewater.cli.options.Task;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.AccessWords;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.PollWords;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.LedgerException;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
@@ -70,6 +72,9 @@ public final class MemberCommands {
         private void showCard(Session session, long number) {
             AccountCard card = session.card(number);
             online.home()
+                    .tell(json -> json.put("account", AccountName.of(number))
+                            .setAll(Json.ofRecord(card, session.lastReadMillis())));
+            online.home()
                     .say(AccountName.of(number) + " is a " + (card.steward() ? "steward" : "member") + " of co-op "
                             + card.coop() + " (proved at " + session.asOf() + ").");
             try {
@@ -85,6 +90,12 @@ public final class MemberCommands {
         private void showAll(Session session, long number) {
             Home home = online.home();
             Account found = session.find(new Query.OfAccount(number), "account " + AccountName.of(number));
+            home.tell(json -> {
+                json.put("account", AccountName.of(number)).setAll(Json.ofRecord(found, session.lastReadMillis()));
+                Facts.put(
+                        found.accessAt(session.lastReadMillis()),
+                        json.put("decimals", session.unit().decimals()));
+            });
             home.say(AccountName.of(number) + " has " + session.unit().format(found.balance()) + " (proved at "
                     + session.asOf() + ").");
             home.say("  " + (found.steward() ? "steward" : "member") + " of co-op " + found.coop());

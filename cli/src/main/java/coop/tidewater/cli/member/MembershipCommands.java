@@ -149,7 +149,7 @@ public final class MembershipCommands {
         try (Session session = online.open()) {
             session.find(new Query.OfAccount(number), "account " + AccountName.of(number));
             new ExportFile(session.client(), AccountExport.of(session.client(), number), session.unit()).write(file);
-            online.home().say("All of it is proved, and saved in " + file);
+            online.home().tell("All of it is proved, and saved in " + file, json -> json.put("file", file.toString()));
         }
     }
 }

@@ -3,6 +3,7 @@ package coop.tidewater.cli.member;
 import coop.tidewater.cli.options.Sending;
 import coop.tidewater.cli.options.Task;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.Fate;
@@ -41,6 +42,7 @@ public final class OutcomeCommand implements Task {
                 throw new CommandException("the action in " + what + " is not signed for this network");
             }
             Fate fate = Fate.of(session.client(), action);
+            sending.online().home().tell(json -> Facts.put(fate, json));
             if (fate instanceof Fate.Applied(Receipt receipt)) {
                 sending.keep(session, action, receipt);
             } else {

@@ -54,14 +54,10 @@ public final class PassCommand implements Task {
             long expiryMillis =
                     Math.max(System.currentTimeMillis(), client.clock().newestBlockMillis())
                             + TimeUnit.MINUTES.toMillis(minutes);
-            online.home()
-                    .say(Pass.sign(
-                                    client.verifier().network(),
-                                    address,
-                                    key.account().orElse(0L),
-                                    key.secret(),
-                                    expiryMillis)
-                            .token());
+            String token = Pass.sign(
+                            client.verifier().network(), address, key.account().orElse(0L), key.secret(), expiryMillis)
+                    .token();
+            online.home().tell(token, json -> json.put("pass", token));
         }
     }
 }

@@ -4,6 +4,7 @@ import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.options.OutputFile;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.PollWords;
 import coop.tidewater.cli.user.Session;
@@ -15,6 +16,7 @@ import coop.tidewater.client.SpacePolls;
 import coop.tidewater.client.TallyProof;
 import coop.tidewater.client.outbox.Outbox;
 import coop.tidewater.client.outbox.WholeFile;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -208,18 +210,30 @@ public final class PollCommands {
         Home home = online.home();
         String name = "space " + space;
         try (Session session = online.open()) {
-            session.list(Sorts.ROLLS, space, name, (number, roll) -> home.say(PollWords.of(number, roll)));
+            home.beginList("rolls");
+            session.list(
+                    Sorts.ROLLS,
+                    space,
+                    name,
+                    (number, roll) ->
+                            home.item(PollWords.of(number, roll), json -> json.setAll(Json.ofEntry(number, roll))));
+            home.beginList("bylaws");
             session.list(
                     Sorts.BYLAWS,
                     space,
                     name,
-                    (treasury, constitution) -> home.say("The treasury " + AccountName.of(treasury) + " is to "
-                            + PollWords.of(constitution.bylaws())));
+                    (treasury, constitution) -> home.item(
+                            "The treasury " + AccountName.of(treasury) + " is to "
+                                    + PollWords.of(constitution.bylaws()),
+                            json -> json.setAll(Json.ofEntry(treasury, constitution))));
+            home.beginList("polls");
             long count = session.list(
                     Sorts.POLLS,
                     space,
                     name,
-                    (number, poll) -> home.say(PollWords.headline(number, poll, session.lastReadMillis())));
+                    (number, poll) -> home.item(
+                            PollWords.headline(number, poll, session.lastReadMillis()),
+                            json -> json.setAll(Json.ofEntry(number, poll))));
             home.say("That is all %,d polls (proved at %s).".formatted(count, session.asOf()));
         }
     }
@@ -242,9 +256,10 @@ public final class PollCommands {
             find(session, space, number);
             byte[] file = TallyProof.fetch(session.client(), space, number);
             session.keepPosition();
-            online.home()
-                    .say(PollWords.of(
-                            TallyProof.verify(file, session.client().verifier().network())));
+            TallyProof tally =
+                    TallyProof.verify(file, session.client().verifier().network());
+            online.home().tell(json -> Facts.put(tally, json));
+            online.home().say(PollWords.of(tally));
             if (out != null) {
                 WholeFile.publish(out, file);
             }
@@ -260,11 +275,12 @@ public final class PollCommands {
         try (Session session = online.open()) {
             Roll roll = session.find(
                     new Query.OfEntry<>(Sorts.ROLLS, space, number), "roll " + number + " in space " + space);
+            online.home().beginList("voters");
             new SpacePolls(session.client(), space)
                     .voters(number)
                     .map(AccountName::of)
-                    .forEach(online.home()::say);
-            online.home().say(PollWords.of(number, roll));
+                    .forEach(voter -> online.home().item(voter, json -> json.put("account", voter)));
+            online.home().tell(PollWords.of(number, roll), json -> json.setAll(Json.ofEntry(number, roll)));
         }
     }
 
@@ -279,12 +295,20 @@ public final class PollCommands {
                     .map(Words::harmless)
                     .toList();
             var votes = new long[options.size()];
+            online.home().beginList("ballots");
             new SpacePolls(session.client(), space).ballots(number).forEach(ballot -> {
                 ballot.getValue().forEach(choice -> votes[choice]++);
                 online.home()
-                        .say(AccountName.of(ballot.getKey()) + " "
-                                + ballot.getValue().stream().map(options::get).toList());
+                        .item(
+                                AccountName.of(ballot.getKey()) + " "
+                                        + ballot.getValue().stream()
+                                                .map(options::get)
+                                                .toList(),
+                                json -> ballot.getValue()
+                                        .forEach(json.put("account", AccountName.of(ballot.getKey()))
+                                                .putArray("choices")::add));
             });
+            online.home().tell(json -> Arrays.stream(votes).forEach(json.putArray("votes")::add));
             online.home().say("That is all. Counted here, " + options + " have " + Arrays.toString(votes) + ".");
         }
     }

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.closed.SpaceRecords;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.WriteRecords;
 import coop.tidewater.protocol.records.Fee;
@@ -158,9 +160,15 @@ public final class RecordCommands {
         try (Session session = acting.open()) {
             SpaceRecords records = recordsOf(acting, session, space);
             long count = 0;
+            acting.home().beginList("records");
             for (var all = read.apply(records).iterator(); all.hasNext(); count++) {
                 session.keepPosition();
-                acting.home().say(describe(all.next(), session.unit()));
+                SpaceRecords.Found found = all.next();
+                acting.home()
+                        .item(
+                                describe(found, session.unit()),
+                                json -> Facts.put(
+                                        found.value(), json.setAll(Json.ofEntry(found.key(), found.record()))));
             }
             session.keepKeys(records::tend);
             return count;

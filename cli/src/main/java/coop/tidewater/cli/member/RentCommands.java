@@ -6,6 +6,7 @@ import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.sheet.RentSheet;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.RentWords;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
@@ -30,12 +31,14 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "rent", description = "State, accept, change and end rents. 'commons mandate collect' collects them.")
 public final class RentCommands {
@@ -270,25 +273,44 @@ public final class RentCommands {
             session.find(new Query.OfAccount(number), "account " + AccountName.of(number));
             Rents rents = session.duesOf(number).rents();
             Unit unit = session.unit();
-            show("Rents to it", rents.toIt(), each -> RentWords.of(each, unit), online, session);
+            show("toIt", "Rents to it", rents.toIt(), each -> RentWords.of(each, unit), Facts::put, online, session);
             show(
+                    "offeredByIt",
                     "Offered by it, and not accepted",
                     rents.offeredByIt(),
                     each -> RentWords.of(each, unit),
+                    Facts::put,
                     online,
                     session);
-            show("Rents that it pays", rents.byIt(), each -> RentWords.of(each, unit), online, session);
             show(
+                    "byIt",
+                    "Rents that it pays",
+                    rents.byIt(),
+                    each -> RentWords.of(each, unit),
+                    Facts::put,
+                    online,
+                    session);
+            show(
+                    "offeredToIt",
                     "Offered to it, by anybody who likes",
                     rents.offeredToIt(),
                     each -> RentWords.of(each, unit),
+                    Facts::put,
                     online,
                     session);
         }
     }
 
-    private static <T> void show(String title, List<T> all, Function<T, String> words, Online online, Session session) {
+    private static <T> void show(
+            String field,
+            String title,
+            List<T> all,
+            Function<T, String> words,
+            BiConsumer<T, ObjectNode> facts,
+            Online online,
+            Session session) {
         online.home().say(String.format(Locale.ROOT, "%s: %,d (proved at %s)", title, all.size(), session.asOf()));
-        all.forEach(each -> online.home().say("  " + words.apply(each)));
+        online.home().beginList(field);
+        all.forEach(each -> online.home().item("  " + words.apply(each), json -> facts.accept(each, json)));
     }
 }

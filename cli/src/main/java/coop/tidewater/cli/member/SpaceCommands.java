@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.SpaceSearch;
 import coop.tidewater.client.closed.ClosedSpace;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
@@ -136,12 +138,15 @@ public final class SpaceCommands {
     void find(@Mixin Online online, @Parameters(paramLabel = "WORDS") String words) throws IOException {
         try (Session session = online.open()) {
             List<SpaceSearch.Found> found = SpaceSearch.find(session.client(), words);
+            online.home().beginList("spaces");
             found.forEach(each -> online.home()
-                    .say("Space %d, \"%s\". Members: %d."
-                            .formatted(
-                                    each.number(),
-                                    Words.harmless(each.space().name()),
-                                    each.space().members())));
+                    .item(
+                            "Space %d, \"%s\". Members: %d."
+                                    .formatted(
+                                            each.number(),
+                                            Words.harmless(each.space().name()),
+                                            each.space().members()),
+                            json -> json.put("number", each.number()).setAll(Json.ofRecord(each.space(), 0))));
             if (found.isEmpty()) {
                 online.home().say("The node that was asked knows of none.");
             }
@@ -238,6 +243,8 @@ public final class SpaceCommands {
                                     space.members(),
                                     space.posts(),
                                     session.asOf()));
+            online.home().tell(json -> json.set("space", Json.ofRecord(space, session.lastReadMillis())));
+            online.home().beginList("posts");
             Optional<ClosedSpace> closed = space.secrecy()
                     .map(_ ->
                             session.closedSpace(number, keyFor(online.home().wallet(), session, number, reader), true));
@@ -248,7 +255,21 @@ public final class SpaceCommands {
                     throw new CommandException(
                             "post " + next + " is in space " + whole.post().space());
                 }
-                online.home().say("  " + describe(whole, closed));
+                ClosedSpace.Opened opened =
+                        closed.map(keys -> keys.open(whole)).orElseGet(() -> ClosedSpace.Opened.ofPlain(whole));
+                online.home()
+                        .item(
+                                "  " + describe(whole, opened),
+                                json -> Facts.put(
+                                        opened,
+                                        json.put("number", whole.number())
+                                                .put(
+                                                        "time",
+                                                        Json.time(whole.post().timeMillis()))
+                                                .put(
+                                                        "author",
+                                                        AccountName.of(
+                                                                whole.post().author()))));
                 next = whole.post().previous();
             }
             closed.ifPresent(found -> session.keepKeys(found::tend));
@@ -276,10 +297,8 @@ public final class SpaceCommands {
         }
     }
 
-    private static String describe(WholePost whole, Optional<ClosedSpace> closed) {
+    private static String describe(WholePost whole, ClosedSpace.Opened opened) {
         Post post = whole.post();
-        ClosedSpace.Opened opened =
-                closed.map(space -> space.open(whole)).orElseGet(() -> ClosedSpace.Opened.ofPlain(whole));
         String text = switch (opened.legibility()) {
             case READABLE -> ": " + Words.harmless(new String(opened.text().orElseThrow(), UTF_8));
             case ERASED -> ", erased";

@@ -8,14 +8,18 @@ import coop.tidewater.cli.options.Task;
 import coop.tidewater.cli.sheet.SavedStatement;
 import coop.tidewater.cli.sheet.StatementFormat;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Facts;
+import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.Statement;
 import coop.tidewater.client.StatementProof;
 import coop.tidewater.client.outbox.WholeFile;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.statement.StatementLine;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -74,10 +78,15 @@ public final class StatementCommand implements Task {
         long account = online.home().wallet().account(name);
         Statement.Period period = period();
         StatementFormat chosen = format();
+        if (online.home().isJson() && file == null && format != null) {
+            throw new CommandException("give either --json or --format");
+        }
         try (Session session = online.open()) {
             Reading<Account> present = session.read(new Query.OfAccount(account));
             Hash network = session.client().verifier().network();
-            if (file == null) {
+            if (file == null && online.home().isJson()) {
+                tell(Statement.of(session.client(), account, period, present));
+            } else if (file == null) {
                 var out = new BufferedWriter(online.home().out());
                 chosen.write(Statement.of(session.client(), account, period, present), network, out);
                 out.flush();
@@ -99,6 +108,17 @@ public final class StatementCommand implements Task {
                                 + " beside it, anyone can check it: commons verify " + file);
             }
         }
+    }
+
+    private void tell(Statement statement) {
+        Home home = online.home();
+        home.beginList("lines");
+        long opening = statement.read(entry -> {
+            if (entry.line().flow() != StatementLine.Flow.NONE) {
+                home.item("", json -> json.setAll(Json.of(entry.line())).put("balance", entry.balance()));
+            }
+        });
+        home.tell(json -> Facts.put(statement, json.put("openingBalance", opening)));
     }
 
     private static void save(Statement statement, StatementFormat format, Hash network, Path file) throws IOException {

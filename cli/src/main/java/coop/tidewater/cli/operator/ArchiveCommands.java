@@ -8,6 +8,7 @@ import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.ledger.archive.ArchiveReader;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.node.archive.ArchivePasses;
 import coop.tidewater.node.archive.Archiver;
 import coop.tidewater.node.archive.RunningArchive;
@@ -73,6 +74,7 @@ public final class ArchiveCommands implements Task {
     @Override
     public void perform() throws IOException, InterruptedException {
         Home home = nodes.home();
+        home.refuseJson();
         Wallet wallet = home.wallet();
         String place = Objects.requireNonNullElse(
                 destination, wallet.path().resolve("archive").toString());
@@ -100,6 +102,9 @@ public final class ArchiveCommands implements Task {
         try (Session session = online.open()) {
             Governance governance = session.governance();
             Archives archives = governance.archives();
+            home.tell(json -> json.set(
+                    "archives",
+                    Json.ofRecord(governance, session.lastReadMillis()).get("archives")));
             home.say(Words.of(archives) + " (Proved at " + session.asOf() + ".)");
             for (Archives.Archive archive : archives.listed()) {
                 home.say("  " + AccountName.of(archive.account()) + " at " + archive.address()

@@ -9,6 +9,7 @@ import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.ledger.tree.MemoryBudget;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.node.config.Disks;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.Genesis;
@@ -44,6 +45,7 @@ public final class DoctorCommand implements Task {
     public void perform() {
         NodeConfig config = NodeConfig.read(configFile);
         Genesis genesis = config.readGenesis();
+        home.beginList("findings");
         var machine = new MachineChecks(config);
         check("config", () -> Finding.ok("node " + config.id() + " of network " + genesis.hash()));
         check("libraries", machine::libraries);
@@ -83,7 +85,12 @@ public final class DoctorCommand implements Task {
             finding = Finding.fail(Words.explain(e));
         }
         hasFailed |= finding.grade() == Finding.Grade.FAIL;
-        home.say("%-5s %-12s %s".formatted(finding.grade(), subject, Words.harmless(finding.text())));
+        Finding found = finding;
+        home.item(
+                "%-5s %-12s %s".formatted(found.grade(), subject, Words.harmless(found.text())),
+                json -> json.put("subject", subject)
+                        .put("grade", Json.slug(found.grade()))
+                        .put("text", found.text()));
     }
 
     private List<String> addressesToAsk(NodeConfig config) {

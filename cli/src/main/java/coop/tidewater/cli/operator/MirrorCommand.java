@@ -130,6 +130,9 @@ public final class MirrorCommand implements Task {
     @Override
     public void perform() throws IOException, InterruptedException {
         Home home = nodes.home();
+        if (!isOnce) {
+            home.refuseJson();
+        }
         Wallet wallet = home.wallet();
         MirrorScope scope = what.accounts.isEmpty()
                 ? new MirrorScope.OfCoop(what.coop)

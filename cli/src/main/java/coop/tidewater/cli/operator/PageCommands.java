@@ -36,7 +36,8 @@ public final class PageCommands {
 
     @Command(name = "hash", description = "Print the hash of this release's page, to publish.")
     void hash(@Mixin Home home) {
-        home.say(PageBundle.hashOf(PageBundle.Part::contents).toString());
+        String hash = PageBundle.hashOf(PageBundle.Part::contents).toString();
+        home.tell(hash, json -> json.put("hash", hash));
     }
 
     @Command(
@@ -84,6 +85,7 @@ public final class PageCommands {
                     + ", not " + expected + ". Files that differ from this release's: " + differing);
         }
         get(host, site.resolve(OFFER)).ifPresent(offer -> checkOffer(home.wallet(), offer));
+        home.tell(json -> json.put("valid", true));
         home.say("The page at " + site + " is the published one, " + expected
                 + ". A host can still serve another to somebody else, or later.");
     }

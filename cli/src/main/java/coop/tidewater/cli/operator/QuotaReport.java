@@ -1,8 +1,10 @@
 package coop.tidewater.cli.operator;
 
+import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.quota.Limit;
 import coop.tidewater.protocol.quota.Quota;
@@ -12,6 +14,7 @@ import coop.tidewater.protocol.state.Coop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,12 +23,13 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Who uses what, from proved reads, as lines of text. */
-record QuotaReport(Session session) {
+record QuotaReport(Session session, Home home) {
     private static final int READS_AT_ONCE = 128;
 
     /** The co-ops that are nearest to a limit come first. */
     List<String> ofCoops(int maxCount) {
         SortedMap<Integer, Coop> coops = readCoops();
+        tell(coops);
         long usedBytes = coops.values().stream()
                 .mapToLong(coop -> coop.usage().of(Quota.MEMORY))
                 .sum();
@@ -44,6 +48,7 @@ record QuotaReport(Session session) {
 
     List<String> ofCoop(int id) {
         Coop coop = session.find(new Query.OfCoop(id), "co-op " + id);
+        tell(Map.of(id, coop));
         return List.of(
                 "Co-op " + id + " has " + Words.of(coop.budget()) + " (proved at " + session.asOf() + ").",
                 "  It backs " + session.unit().format(coop.backing().backed()) + " of credit, of a ceiling of "
@@ -54,10 +59,19 @@ record QuotaReport(Session session) {
     List<String> ofAccount(long number) {
         Account account = session.find(new Query.OfAccount(number), "account " + AccountName.of(number));
         Coop coop = session.find(new Query.OfCoop(account.coop()), "co-op " + account.coop());
+        home.tell(json -> json.set("account", Json.ofRecord(account, nowMillis())));
+        tell(Map.of(account.coop(), coop));
         Usage usage = account.usage().at(nowMillis(), coop.budget()::ofAccount);
         return List.of("Account " + AccountName.of(number) + ", of co-op " + account.coop() + ", uses "
                 + describe(Quota.OF_ACCOUNT, usage::of, coop.budget()::ofAccount) + " (proved at " + session.asOf()
                 + ").");
+    }
+
+    private void tell(Map<Integer, Coop> coops) {
+        home.tell(json -> {
+            var all = json.putArray("coops");
+            coops.forEach((id, coop) -> all.addObject().put("id", id).setAll(Json.ofRecord(coop, nowMillis())));
+        });
     }
 
     private SortedMap<Integer, Coop> readCoops() {

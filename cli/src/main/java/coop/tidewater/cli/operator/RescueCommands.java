@@ -4,6 +4,7 @@ import coop.tidewater.cli.options.Offline;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Words;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.rescue.GivenUpBlocks;
 import coop.tidewater.node.rescue.Rescue;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -137,16 +139,30 @@ public final class RescueCommands {
             @Parameters(paramLabel = "FILE", description = "A given-up-* of a data folder.") Path file)
             throws IOException {
         try (InputStream in = Files.newInputStream(file)) {
+            offline.home().beginList("entries");
             GivenUpBlocks.read(in, offline.trusted(), (entry, unit) -> {
                 offline.home()
-                        .say(Words.of(
-                                        entry.leaf().transaction(),
-                                        entry.position(),
-                                        entry.leaf().outcome(),
-                                        unit)
-                                + (entry.isCertified()
-                                        ? ""
-                                        : " (By this disk's event log: no certificate proves it.)"));
+                        .item(
+                                Words.of(
+                                                entry.leaf().transaction(),
+                                                entry.position(),
+                                                entry.leaf().outcome(),
+                                                unit)
+                                        + (entry.isCertified()
+                                                ? ""
+                                                : " (By this disk's event log: no certificate proves it.)"),
+                                json -> json.put("position", entry.position())
+                                        .put("certified", entry.isCertified())
+                                        .put(
+                                                "outcome",
+                                                Json.slug(entry.leaf().outcome().verdict()))
+                                        .put(
+                                                "action",
+                                                HexFormat.of()
+                                                        .formatHex(entry.leaf()
+                                                                .transaction()
+                                                                .bytes()))
+                                        .put("text", entry.text().orElse(null)));
                 entry.text().ifPresent(text -> offline.home().say("  " + Words.harmless(text)));
             });
         } catch (MalformedException | UnprovedException e) {

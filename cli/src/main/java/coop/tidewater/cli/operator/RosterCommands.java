@@ -14,6 +14,7 @@ import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.EvidenceFile;
 import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.migrate.VersionedJudge;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
@@ -55,6 +56,7 @@ public final class RosterCommands {
             CouncilState council = session.council();
             Governance governance = council.governance();
             Roster roster = governance.roster();
+            home.tell(json -> json.setAll(Json.ofRecord(governance, session.lastReadMillis())));
             home.say("Epoch " + roster.epoch() + " has " + roster.size() + " nodes, under version " + roster.version()
                     + " of the protocol. There are " + session.unit().format(governance.supply()) + ". (Proved at "
                     + session.asOf() + ".)");
@@ -92,7 +94,10 @@ public final class RosterCommands {
                     .findFirst()
                     .orElseThrow(() -> new CommandException("node " + id + " was never proved to lie"));
             WholeFile.publish(file, session.client().evidenceFor(newest).join().bytes());
-            online.home().say("Saved. Anyone can check it with: commons roster check-evidence " + file);
+            online.home()
+                    .tell(
+                            "Saved. Anyone can check it with: commons roster check-evidence " + file,
+                            json -> json.put("file", file.toString()));
         }
     }
 

@@ -8,6 +8,7 @@ import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.NodeClient;
+import coop.tidewater.node.api.json.Json;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.crypto.Hash;
@@ -49,15 +50,31 @@ public final class StatusCommand implements Task {
             List<CompletableFuture<Report>> asked = IntStream.range(0, nodes.size())
                     .mapToObj(index -> reportOn(nodes.get(index), statuses.get(index), network))
                     .toList();
-            online.home().say("Network " + network);
-            asked.forEach(report -> online.home().say("  " + report.join().text()));
+            online.home().tell("Network " + network, json -> json.put("network", network.toString()));
+            online.home().beginList("nodes");
+            for (int index = 0; index < nodes.size(); index++) {
+                Report report = asked.get(index).join();
+                String address = nodes.get(index).endpoint().toString();
+                CompletableFuture<Response.Status> status = statuses.get(index);
+                online.home()
+                        .item(
+                                "  " + report.text(),
+                                json -> json.put("address", address)
+                                        .put("serving", report.serving())
+                                        .set(
+                                                "status",
+                                                status.isCompletedExceptionally() ? null : Json.of(status.join())));
+            }
             if (asked.stream().noneMatch(report -> report.join().serving())) {
                 throw new CommandException("no node is serving");
             }
             CouncilState council = session.council();
             new Agenda(session, council).lines().forEach(online.home()::say);
+            online.home()
+                    .tell(json ->
+                            json.set("governance", Json.ofRecord(council.governance(), session.lastReadMillis())));
             online.home().say(Words.of(council.governance().archives()));
-            usage(new QuotaReport(session)).forEach(online.home()::say);
+            usage(new QuotaReport(session, online.home())).forEach(online.home()::say);
         }
     }
 

@@ -80,6 +80,7 @@ public final class UpCommand implements Task {
 
     @Override
     public void perform() throws IOException, InterruptedException {
+        home.refuseJson();
         var demo = new DemoNetwork(
                 home.wallet(),
                 Duration.ofMillis(Math.round(daysAhead * Duration.ofDays(1).toMillis())),

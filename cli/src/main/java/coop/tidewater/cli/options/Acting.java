@@ -189,7 +189,8 @@ public final class Acting {
                 Action signed = session.explaining(() -> outbox.signOnly(intent));
                 session.checkClock();
                 noteIfPublic(intent, signed);
-                home().say(HexFormat.of().formatHex(signed.bytes()));
+                String hex = HexFormat.of().formatHex(signed.bytes());
+                home().tell(hex, json -> json.put("action", hex));
                 home().requireWritten();
                 return Optional.empty();
             }

@@ -41,6 +41,7 @@ public final class Offline {
         Hash trusted = trusted();
         try {
             home.say("Valid. " + verify.apply(contents, trusted));
+            home.tell(json -> json.put("valid", true));
         } catch (MalformedException | UnprovedException e) {
             throw new CommandException(file + " is NOT valid as " + what + ": " + e.getMessage(), e);
         }

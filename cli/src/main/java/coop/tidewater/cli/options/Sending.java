@@ -1,5 +1,6 @@
 package coop.tidewater.cli.options;
 
+import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.HexFile;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
@@ -87,12 +88,12 @@ public final class Sending {
                         transaction,
                         receipt,
                         own.or(() -> SealedReferences.open(session.client(), transaction, receipt)));
-        home.say(Words.of(whole));
+        home.tell(Words.of(whole), json -> Facts.put(whole, json));
         Path file = namedFile != null
                 ? namedFile
                 : fileIn(home.wallet().path().resolve("receipts"), receipt.position(), transaction.id());
         WholeFile.publish(file, whole.bytes());
-        home.say("The receipt is verified, and saved in " + file);
+        home.tell("The receipt is verified, and saved in " + file, json -> json.put("file", file.toString()));
     }
 
     /** A rescue gives positions out again, and the receipt that it has undone may be the member's only proof of the loss. */

@@ -20,14 +20,19 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.poll.Constitution;
+import coop.tidewater.protocol.poll.Poll;
+import coop.tidewater.protocol.poll.Roll;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.records.SpaceRecord;
 import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.statement.SpaceLink;
+import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Encoder;
 import java.time.Instant;
 import java.util.Collection;
@@ -159,7 +164,7 @@ public final class Json {
         return of(block.header()).put("proof", hex(block::encode));
     }
 
-    private static ObjectNode of(Response.Status status) {
+    public static ObjectNode of(Response.Status status) {
         NodeStatus node = status.node();
         return object().put("network", status.network().toString())
                 .put("node", node.id())
@@ -194,6 +199,24 @@ public final class Json {
         return object().set("lastBlock", of(change.lastBlock().header()))
                 .set("next", JsonRecords.of(change.next()))
                 .put("proof", hex(change::encode));
+    }
+
+    /** A record of the state, as a read shows it. */
+    public static ObjectNode ofRecord(Object value, long timeMillis) {
+        return JsonRecords.asOf(value, timeMillis);
+    }
+
+    /** One entry of a list. */
+    public static ObjectNode ofEntry(Object key, Object value) {
+        return switch (value) {
+            case SpaceRecord record -> JsonSpaceRecords.entry((String) key, record);
+            case Poll _, Roll _, Constitution _ -> JsonPolls.entry(key, value);
+            default -> JsonRecords.entry(key, value);
+        };
+    }
+
+    public static ObjectNode of(StatementLine line) {
+        return JsonRecords.line(line);
     }
 
     public static ObjectNode object() {

@@ -52,7 +52,7 @@ final class JsonPolls {
                                 entry -> entry(entry.getKey(), entry.getValue()))));
     }
 
-    private static ObjectNode entry(Object key, Object value) {
+    static ObjectNode entry(Object key, Object value) {
         return switch (value) {
             case Poll poll -> poll((Long) key, poll);
             case Roll roll ->

@@ -92,15 +92,14 @@ final class JsonRecords {
                                         ? Json.hex(key::encode)
                                         : AccountName.of((Long) next))
                                 .orElse(null))
-                .set(
-                        "entries",
-                        Json.array(
-                                range.entries(),
-                                entry -> entry.getKey() instanceof ClaimKey key
-                                        ? entry.getValue() instanceof Rent rent
-                                                ? terms(key, rent)
-                                                : claim(key, (Claim) entry.getValue())
-                                        : entry((Long) entry.getKey(), entry.getValue())));
+                .set("entries", Json.array(range.entries(), entry -> entry(entry.getKey(), entry.getValue())));
+    }
+
+    static ObjectNode entry(Object key, Object value) {
+        if (key instanceof ClaimKey claimKey) {
+            return value instanceof Rent rent ? terms(claimKey, rent) : claim(claimKey, (Claim) value);
+        }
+        return ofAccount((Long) key, value);
     }
 
     private static ObjectNode claim(ClaimKey key, Claim claim) {
@@ -142,7 +141,7 @@ final class JsonRecords {
                                         .put("amount", step.amount())));
     }
 
-    private static ObjectNode entry(long account, Object value) {
+    private static ObjectNode ofAccount(long account, Object value) {
         ObjectNode json = Json.object().put("account", AccountName.of(account));
         return switch (value) {
             case Enum<?> role -> json.put("role", Json.slug(role));
@@ -182,7 +181,7 @@ final class JsonRecords {
                 .put("proof", Json.hex(page::encode));
     }
 
-    private static ObjectNode line(StatementLine line) {
+    static ObjectNode line(StatementLine line) {
         ObjectNode json = Json.object()
                 .put("position", line.position())
                 .put("time", Json.time(line.timeMillis()))

@@ -30,7 +30,7 @@ final class JsonSpaceRecords {
                                 entry -> entry((String) entry.getKey(), (SpaceRecord) entry.getValue()))));
     }
 
-    private static ObjectNode entry(String key, SpaceRecord found) {
+    static ObjectNode entry(String key, SpaceRecord found) {
         SpaceRecord.Content content = found.content();
         ObjectNode json = Json.object()
                 .put("key", key)
