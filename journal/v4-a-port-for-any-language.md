@@ -19,3 +19,18 @@ library would have had to repeat all three. The mirror is already a verifying cl
 | Web pages | Refused by `Origin`, `Sec-Fetch-Site` and `Host`, beside the token and the content type | The token alone, which somebody would paste into a page |
 
 A sealed reference needs the names on the payer's last thousand lines. From version 4 on they matter only for older invoices, so the port reads them once in ten minutes.
+
+## Figures
+
+Real: `PortBenchmark`, one run of 10 s for each line. Four private nodes, the mirror and the caller had eight cores of a shared machine. A hundred accounts
+paid, the first far more often. The load is closed, so the nodes' wait limits the rate. The balances agreed with every answer, and a key took 905 bytes.
+
+| | A second | p50 / p99, ms | The mirror's processor time for each, µs |
+|---|---|---|---|
+| The first 10 s after a start, in batches | 2,847 | 492 / 2,818 | 887 |
+| The first sealed references, on 1,000 connections | 1,865 | 442 / 2,261 | 1,474 |
+| One at a time | 9 | 109 / 161 | |
+| 1,000 connections | 6,641 | 144 / 199 | 215 |
+| Batches of 100 | 11,145 | 177 / 217 | 137 |
+| Batches of 1,000, from one account | 12,023 | 250 / 338 | 140 |
+| Batches of 100, with sealed references | 5,994 | 322 / 508 | 600 |

@@ -43,7 +43,7 @@ public final class KeyedOutbox {
     private final Outbox outbox;
     private final KeyedStore store;
     private final NumberBlocks numbers;
-    private final RecentLines lines;
+    private final NamedLines lines;
     private final Map<String, Flight> flights = new ConcurrentHashMap<>();
 
     public KeyedOutbox(LedgerClient client, Outbox outbox, KeyedStore store) {
@@ -51,7 +51,7 @@ public final class KeyedOutbox {
         this.outbox = outbox;
         this.store = store;
         this.numbers = new NumberBlocks(outbox);
-        this.lines = new RecentLines(client);
+        this.lines = new NamedLines(client);
     }
 
     /**

@@ -322,7 +322,7 @@ public final class Outbox {
     }
 
     /** For a {@link KeyedOutbox}, which knows that it is no repeat. */
-    UnsignedAction draftAnew(Intention intent, NumberBlocks numbers, RecentLines lines, Openings openings)
+    UnsignedAction draftAnew(Intention intent, NumberBlocks numbers, NamedLines lines, Openings openings)
             throws IOException {
         Operation operation = newAfter(Optional.empty(), intent, false).operation();
         return draft(intent, operation, numbers.next(intent), lines, openings);

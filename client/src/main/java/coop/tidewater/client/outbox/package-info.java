@@ -7,7 +7,7 @@
  * Dispatch         takes one signed action to a proved end
  * OutboxFolder     the files, written by WholeFile
  * Sent             the answer; OutboxException says why there is none
- * KeyedOutbox      the same for requests that their caller names, in a KeyedStore, with NumberBlocks and RecentLines
+ * KeyedOutbox      the same for requests that their caller names, in a KeyedStore, with NumberBlocks and NamedLines
  * </pre>
  */
 package coop.tidewater.client.outbox;

@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 
 /** Reads each payer's {@link PublicNames#linesOf} once in a while. They matter only for invoices that were paid before version 4. */
-final class RecentLines implements LongFunction<List<StatementLine>> {
+final class NamedLines implements LongFunction<List<StatementLine>> {
     private static final long KEPT_MILLIS = 600_000;
 
     private static final class Kept {
@@ -23,7 +23,7 @@ final class RecentLines implements LongFunction<List<StatementLine>> {
     private final LedgerClient client;
     private final Map<Long, Kept> byPayer = new ConcurrentHashMap<>();
 
-    RecentLines(LedgerClient client) {
+    NamedLines(LedgerClient client) {
         this.client = client;
     }
 
