@@ -6,6 +6,7 @@ import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.sheet.ScheduleSheet;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.ScheduleWords;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
@@ -380,18 +381,24 @@ public final class ScheduleCommands {
             Schedules schedules = schedulesOf(online.home().wallet().account(account), session);
             List<Schedule> all = schedules.all();
             online.home().say("Schedules, which anybody can propose: " + all.size());
+            online.home().beginList("schedules");
             for (Schedule schedule : all) {
+                Schedules.Open open = schedules.open(schedule);
                 online.home()
-                        .say("  "
-                                + ScheduleWords.of(
-                                        schedules.open(schedule),
-                                        session.lastReadMillis(),
-                                        showsAll ? Schedule.MAX_ROWS : ROWS_SHOWN,
-                                        session.unit()));
+                        .item(
+                                "  "
+                                        + ScheduleWords.of(
+                                                open,
+                                                session.lastReadMillis(),
+                                                showsAll ? Schedule.MAX_ROWS : ROWS_SHOWN,
+                                                session.unit()),
+                                json -> Facts.put(open, session.lastReadMillis(), json));
             }
             List<Escrow> escrows = schedules.escrows();
             online.home().say("Held: " + escrows.size());
-            escrows.forEach(escrow -> online.home().say("  " + ScheduleWords.of(escrow, session.unit())));
+            online.home().beginList("held");
+            escrows.forEach(escrow -> online.home()
+                    .item("  " + ScheduleWords.of(escrow, session.unit()), json -> Facts.put(escrow, json)));
             online.home().say("That is all, as of " + session.asOf() + ".");
         }
     }

@@ -7,12 +7,15 @@ import coop.tidewater.client.Due;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.ReceiptFile;
 import coop.tidewater.client.Rents;
+import coop.tidewater.client.Schedules;
 import coop.tidewater.client.Statement;
 import coop.tidewater.client.TallyProof;
 import coop.tidewater.client.closed.ClosedSpace;
 import coop.tidewater.node.api.json.Json;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.claim.ClaimKey;
+import coop.tidewater.protocol.schedule.Escrow;
+import coop.tidewater.protocol.schedule.Schedule;
 import java.time.LocalDate;
 import java.util.HexFormat;
 import tools.jackson.databind.node.ObjectNode;
@@ -48,6 +51,43 @@ public final class Facts {
                 .put("amount", offer.terms().amount())
                 .put("from", LocalDate.ofEpochDay(offer.terms().firstDay()).toString())
                 .put("until", LocalDate.ofEpochDay(offer.terms().lastDay()).toString());
+    }
+
+    public static void put(Schedules.Open open, long timeMillis, ObjectNode json) {
+        Schedule schedule = open.schedule();
+        var rows = json.put("name", schedule.name())
+                .put("owner", AccountName.of(schedule.owner()))
+                .put("fingerprint", ScheduleWords.fingerprintOf(schedule))
+                .put("from", LocalDate.ofEpochDay(schedule.firstDay()).toString())
+                .put("until", LocalDate.ofEpochDay(schedule.lastDay()).toString())
+                .put("lapsed", schedule.hasLapsedAt(timeMillis))
+                .put("whole", open.isWhole())
+                .put("approved", open.isApproved())
+                .putArray("unpaid");
+        open.rows()
+                .forEach(row -> rows.addObject()
+                        .put("row", row.row())
+                        .put("payer", AccountName.of(row.payer()))
+                        .put("recipient", AccountName.of(row.recipient()))
+                        .put("amount", row.amount())
+                        .put("reference", row.reference())
+                        .put("held", schedule.leg(row.row()).hold().isPresent()));
+    }
+
+    public static void put(Escrow escrow, ObjectNode json) {
+        json.put("name", escrow.name())
+                .put("row", escrow.row())
+                .put("payer", AccountName.of(escrow.payer()))
+                .put("recipient", AccountName.of(escrow.recipient()))
+                .put("amount", escrow.amount())
+                .put("reference", escrow.reference())
+                .put("until", LocalDate.ofEpochDay(escrow.terms().lastDay()).toString())
+                .put(
+                        "arbiter",
+                        escrow.terms().arbiter().stream()
+                                .mapToObj(AccountName::of)
+                                .findFirst()
+                                .orElse(null));
     }
 
     public static void put(TallyProof tally, ObjectNode json) {
