@@ -38,7 +38,7 @@ public record LongPackets(Optional<InetAddress> from, Duration timeout) {
                 ? Finding.ok("no path to a peer was found to lose long packets")
                 : Finding.warn("long packets vanish on the way to " + lossy.size() + " of " + peers.size() + " peers ("
                         + lossy.stream().limit(MAX_NAMED).collect(Collectors.joining(", "))
-                        + "), so the path's MTU is too small. Each such link stalls once before the node changes to"
+                        + "), so the path's MTU is too small. Each such link stalls up to three times before the node changes to"
                         + " small packets, and clients may get no long answers. Lower the interface's MTU, or set"
                         + " net.ipv4.tcp_mtu_probing to 1");
     }

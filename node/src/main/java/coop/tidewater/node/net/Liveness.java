@@ -7,11 +7,13 @@ final class Liveness {
     static final int SUSPENSION_MILLIS = 30_000;
     private static final int HEARTBEAT_MILLIS = 1_500;
 
+    private long ageMillis;
     private int sinceReadMillis;
     private int sinceWriteMillis;
     private long sinceRestartMillis = TICK_MILLIS;
 
     void tick() {
+        ageMillis += TICK_MILLIS;
         sinceReadMillis += TICK_MILLIS;
         sinceWriteMillis += TICK_MILLIS;
         sinceRestartMillis += TICK_MILLIS;
@@ -27,6 +29,11 @@ final class Liveness {
 
     void wroteRestart() {
         sinceRestartMillis = 0;
+    }
+
+    /** The link's age when it last read. */
+    long heardForMillis() {
+        return ageMillis - sinceReadMillis;
     }
 
     boolean isSilent() {

@@ -81,10 +81,13 @@ class DialerTest {
     @Test
     void smallPacketsAreKeptOnlyIfTheCallRightAfterAStallSucceeds() {
         var packets = new PacketSizes();
-        packets.stalled(1);
-        packets.stalled(2);
-        packets.callFailed(3, true);
-        assertThat(List.of(1, 2, 3)).allMatch(packets::areSmallTo);
+        packets.stalled(1, 0);
+        packets.stalled(2, 0);
+        for (int time = 0; time < PacketSizes.STALLS_FOR_A_TRIAL; time++) {
+            packets.callFailed(3, true);
+            packets.stalled(4, PacketSizes.NEW_LINK_MILLIS);
+        }
+        assertThat(List.of(1, 2, 3, 4)).allMatch(packets::areSmallTo);
 
         packets.linked(1, true);
         packets.callFailed(1, false);
@@ -93,6 +96,18 @@ class DialerTest {
 
         assertThat(packets.areSmallTo(1)).as("though it has been down since").isTrue();
         assertThat(packets.areSmallTo(2)).as("after an outage").isFalse();
+    }
+
+    @Test
+    void aPeerThatWasOnlyPausedOrBusyKeepsItsLargePackets() {
+        var packets = new PacketSizes();
+        for (int time = 1; time < PacketSizes.STALLS_FOR_A_TRIAL; time++) {
+            packets.stalled(1, PacketSizes.NEW_LINK_MILLIS);
+            packets.callFailed(2, true);
+            assertThat(List.of(1, 2)).noneMatch(packets::areSmallTo);
+            packets.linked(1, true);
+            packets.linked(2, true);
+        }
     }
 
     private void keepCalling(Bootstrap calls, Executor lookups) {
