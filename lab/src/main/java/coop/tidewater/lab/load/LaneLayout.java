@@ -16,6 +16,9 @@ public record LaneLayout(Share share, int homes, int slices, int connectionSets)
     /** A lane then rests for nine tenths of the time, which a storm of retries will need. */
     private static final int REQUESTS_OF_A_LANE = 20_000;
 
+    /** While a fault lasts the open requests pile up, and each is sent again and again, to a node chosen from among all. */
+    private static final int COST_OF_FAULTS = 12;
+
     private static final int ACTIONS_OF_A_CONNECTION_SET = 50_000;
 
     /** Each device has a policy and connections of its own, and each of its trips a timer. */
@@ -34,9 +37,14 @@ public record LaneLayout(Share share, int homes, int slices, int connectionSets)
                         .max()
                         .orElseThrow();
         boolean isHeavy = actions > ACTIONS_OF_A_CONNECTION_SET;
-        int homes = isHeavy || requests > REQUESTS_OF_A_LANE ? Math.clamp(nodes / share.count(), 1, MOST_HOMES) : 1;
-        long wanted = Math.min((long) Math.ceil(requests / REQUESTS_OF_A_LANE / homes), cores * 3L / 4 / homes);
-        int slices = Math.clamp(wanted, 1, MOST_SLICES);
+        double needed = Math.ceil(requests * (workload.faults().isEmpty() ? 1 : COST_OF_FAULTS) / REQUESTS_OF_A_LANE);
+        long affordable = cores * 3L / 4;
+        // Slices are even, and homes are not: so a few lanes are mostly slices.
+        long wantedHomes = isHeavy || requests > REQUESTS_OF_A_LANE
+                ? MOST_HOMES
+                : Math.min((long) needed, affordable) / MOST_SLICES;
+        int homes = Math.clamp(Math.min(wantedHomes, nodes / share.count()), 1, MOST_HOMES);
+        int slices = Math.clamp(Math.min((long) Math.ceil(needed / homes), affordable / homes), 1, MOST_SLICES);
         return new LaneLayout(share, homes, slices, isHeavy && share.count() == 1 ? homes : 1);
     }
 

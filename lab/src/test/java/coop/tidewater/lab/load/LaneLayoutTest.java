@@ -24,6 +24,15 @@ class LaneLayoutTest {
             .apply(Workload.read(Path.of("../workloads/overload.json")));
 
     @ParameterizedTest
+    @CsvSource({"peak, 1, 1", "crashes, 2, 3"})
+    void oneOfEightMachinesHasLanesForAStormOnlyIfThereAreFaults(String workload, int homes, int slices) {
+        var share = new Share(0, 8);
+
+        assertThat(LaneLayout.of(Workload.read(Path.of("../workloads", workload + ".json")), 300, share, 8))
+                .isEqualTo(new LaneLayout(share, homes, slices, 1));
+    }
+
+    @ParameterizedTest
     @CsvSource({"4, 0, 1, 12", "7, 0, 1, 12", "7, 1, 2, 6", "1, 0, 1, 3"})
     void eachAccountIsPlayedInTheOneLaneThatGetsItsCues(int nodes, int share, int shares, int count) {
         var cast = new Cast(new Population(OVERLOAD, nodes));
