@@ -413,6 +413,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [Trying the speed work](v4-trying-the-speed-work.md) Fetched blocks under loss of power, junk beside a lagging node, and repeated keys
 - [A collection after 9999](bug-v4-a-collection-after-9999.md) A rule threw at an absurd clock
 - [Tenants in JSON](bug-v4-tenants-in-json.md) The list showed ceilings, and mandates that had ended
+- [bug](bug-v4-a-starved-node-had-no-vectors.md) A starved node checked signatures one by one for good
+- [bug](bug-v4-small-packets-after-any-stall.md) Links got small packets after any stall
+- [bug](bug-v4-one-lane-for-a-storm.md) The generator had one lane for a storm of retries
 
 ## Bugs
 

@@ -24,7 +24,9 @@ class JavaOptionsTest {
                 .filteredOn(word -> word.startsWith("-X") && !word.matches(OF_THE_HEAP))
                 .as("apart from the number of cores, and what the launcher adds")
                 .filteredOn(word -> !word.matches(".*(ActiveProcessorCount|ExitOnOutOfMemoryError).*"))
-                .containsExactlyInAnyOrderElementsOf(optionsIn("deploy/commons.service")
+                .containsExactlyInAnyOrderElementsOf(Stream.concat(
+                                optionsIn("deploy/commons.service"),
+                                optionsIn("commons").filter(word -> word.startsWith("-XX:CompileCommand")))
                         .filter(word -> !word.matches(OF_THE_HEAP))
                         .toList());
     }

@@ -31,9 +31,14 @@ public record NodeFolder(Path path) {
     /** Compiling then takes half as long, and the code is no slower: journal 181. */
     private static final List<String> MODEST_INLINING = List.of("-XX:InlineSmallCode=600", "-XX:FreqInlineSize=100");
 
-    /** Vectors are a hundred times too slow to use until they are compiled, so they should not wait their turn: journal 810. */
+    /**
+     * Vectors are a hundred times too slow to use until they are compiled, so they should not wait their turn: journal 810. A busy
+     * compiler takes first, and never drops, a method that its caller waits for: journal/bug-v4-a-starved-node-had-no-vectors.md.
+     */
     private static final List<String> VECTORS_FIRST = List.of(
-            "-XX:CompileCommand=quiet", "-XX:CompileCommand=CompileThresholdScaling,coop.tidewater.verifier.*::*,0.1");
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=CompileThresholdScaling,coop.tidewater.verifier.*::*,0.1",
+            "-XX:CompileCommand=BackgroundCompilation,*Kernels::*,false");
 
     /** By these the launcher has the native libraries loaded from the program's own folder. */
     private static final List<String> NATIVE_LIBRARY_PROPERTIES = List.of(
