@@ -167,12 +167,13 @@ public final class Node implements AutoCloseable {
         });
         AutoCloseable unfinished = keep(() -> reading.get().disk().close());
         Ledger ledger = keep(Recovery.unloadedLedger(config, genesis, data, data.ledger(), platform));
-        var opening = keep(new LedgerOpening(ledger, mayJoinFirst, platform, stopwatch));
         stopwatch.lap("store");
         parts.remove(unfinished); // It would hold on to the logged events.
         Recovery recovery = reading.get();
         keep(recovery.disk());
         stopwatch.lap("event log");
+        // Only now, since the log is what a vote waits for, and both would take every core.
+        var opening = keep(new LedgerOpening(ledger, mayJoinFirst, platform, stopwatch));
         Head head = opening.head(recovery);
         Recovery.requireCertified(head, ledger);
         stopwatch.lap("head");

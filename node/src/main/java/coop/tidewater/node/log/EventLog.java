@@ -2,6 +2,8 @@ package coop.tidewater.node.log;
 
 import static java.lang.System.Logger.Level.INFO;
 
+import java.util.concurrent.ForkJoinTask;
+import java.util.Optional;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.ForkProof;
@@ -57,6 +59,11 @@ public final class EventLog {
         }
     }
 
+    /** Hashing the events is most of a start, and no segment refers to another. */
+    private static final int SEGMENTS_DECODED_AHEAD = 4;
+
+    private record Decoding(long file, ForkJoinTask<List<Runnable>> steps) {}
+
     private final Disk disk;
     private final int segmentBytes;
     private final RandomGenerator salts;
@@ -82,8 +89,18 @@ public final class EventLog {
             throws IOException {
         var log = new EventLog(disk, segmentBytes, salts);
         List<Long> files = disk.files();
-        for (long file : files) {
-            log.recover(file, file == files.getLast(), network, recovered);
+        var ahead = new ArrayDeque<Decoding>();
+        for (int i = 0; i < files.size(); i++) {
+            long file = files.get(i);
+            if (i > 0 && file != files.get(i - 1) + 1) {
+                throw new CorruptLogException(disk.nameOf(file - 1), "is missing");
+            }
+            log.wholeFramesOf(file, file == files.getLast())
+                    .map(frames -> ForkJoinTask.adapt(() -> log.decode(frames, network, recovered)))
+                    .ifPresent(steps -> ahead.add(new Decoding(file, steps.fork())));
+            while (ahead.size() > (file == files.getLast() ? 0 : SEGMENTS_DECODED_AHEAD)) {
+                log.recover(ahead.remove());
+            }
         }
         log.beginSegment();
         return log;
@@ -199,11 +216,9 @@ public final class EventLog {
         syncedBytes += bytes.length;
     }
 
-    private void recover(long file, boolean isLast, Hash network, Consumer<Event> recovered) throws IOException {
+    /** Empty if not even its header was written. */
+    private Optional<List<Decoder>> wholeFramesOf(long file, boolean isLast) throws IOException {
         String name = disk.nameOf(file);
-        if (!segments.isEmpty() && file != segments.getLast().file + 1) {
-            throw new CorruptLogException(disk.nameOf(file - 1), "is missing");
-        }
         byte[] bytes = disk.read(file);
         Frames.Contents contents = Frames.read(bytes, name);
         boolean isTorn = contents.wholeBytes() < Math.max(bytes.length, Frames.HEADER_BYTES);
@@ -215,40 +230,54 @@ public final class EventLog {
         }
         if (contents.wholeBytes() == 0) {
             disk.delete(file);
-            return;
+            return Optional.empty();
         }
         if (isLast) {
             disk.truncate(file, contents.wholeBytes());
         }
-        segments.add(new Segment(file));
+        return Optional.of(contents.bodies());
+    }
+
+    private void recover(Decoding segment) throws CorruptLogException {
+        segments.add(new Segment(segment.file));
         try {
-            replay(contents.bodies(), network, recovered);
+            segment.steps.join().forEach(Runnable::run);
         } catch (MalformedException e) {
-            throw new CorruptLogException(name, "holds an unreadable event: " + e.getMessage());
+            throw new CorruptLogException(disk.nameOf(segment.file), "holds an unreadable event: " + e.getMessage());
         }
     }
 
-    private void replay(List<Decoder> frames, Hash network, Consumer<Event> recovered) {
-        dictionary = new Dictionary();
+    /** Any thread may call it, since only the steps that it gives change the log. */
+    private List<Runnable> decode(List<Decoder> frames, Hash network, Consumer<Event> recovered) {
+        var mentioned = new Dictionary();
+        var steps = new ArrayList<Runnable>();
         for (Decoder frame : frames) {
             while (frame.remaining() > 0) {
                 Kind kind = frame.choice(Kind.values());
                 if (kind == Kind.NOTE) {
                     Note note = Note.decode(frame);
-                    recoveredNotes.add(note);
-                    keepFor(note.epoch(), note.event().round());
-                    continue;
+                    steps.add(() -> recover(note));
+                } else if (kind == Kind.PROOF) {
+                    ForkProof proof = ForkProof.decode(frame);
+                    steps.add(() -> proofs.add(proof));
+                } else {
+                    Event event = mentioned.read(frame, network);
+                    steps.add(() -> recover(event, kind, recovered));
                 }
-                if (kind == Kind.PROOF) {
-                    proofs.add(ForkProof.decode(frame));
-                    continue;
-                }
-                Event event = dictionary.read(frame, network);
-                if (kind != Kind.OWN_COPY || ownNewest == null) {
-                    recovered.accept(event);
-                }
-                track(event, kind);
             }
         }
+        return steps;
+    }
+
+    private void recover(Note note) {
+        recoveredNotes.add(note);
+        keepFor(note.epoch(), note.event().round());
+    }
+
+    private void recover(Event event, Kind kind, Consumer<Event> recovered) {
+        if (kind != Kind.OWN_COPY || ownNewest == null) {
+            recovered.accept(event);
+        }
+        track(event, kind);
     }
 }
