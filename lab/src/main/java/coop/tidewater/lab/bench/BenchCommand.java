@@ -144,6 +144,7 @@ public final class BenchCommand implements Callable<Integer> {
                 options.put("blocks_that_the_real_node_fetched", played.blocksServed());
             });
             options.put("node_heap_mb", nodeOptions.heapMegabytes(plan.cast().accounts(), processes));
+            options.put("node_memory_gb", nodeOptions.memoryGibibytes());
             options.put("node_settings", nodeOptions.settings(crowding));
             options.put("node_jvm", crowding.describeJvm());
             options.put("node_java_options", nodeOptions.javaOptions());

@@ -25,6 +25,12 @@ final class NodeOptions {
             description = "Each node's heap. By default it suits the population.")
     private int heapMegabytes;
 
+    @Option(
+            names = "--node-memory-gb",
+            paramLabel = "G",
+            description = "Each node budgets for G GiB, and its files are dropped from the system's cache every second.")
+    private int memoryGibibytes;
+
     @Option(names = "--node-setting", paramLabel = "NAME=VALUE", description = "A line for each node's configuration.")
     private Map<String, String> settings = new TreeMap<>();
 
@@ -40,6 +46,10 @@ final class NodeOptions {
         Map<String, String> all = new TreeMap<>(crowding.settings());
         all.putAll(settings);
         return all;
+    }
+
+    int memoryGibibytes() {
+        return memoryGibibytes;
     }
 
     List<String> javaOptions() {
@@ -64,6 +74,9 @@ final class NodeOptions {
     List<String> command(NodeFolder folder, int heap, int cores, List<String> runnersOptions) {
         List<String> command = new ArrayList<>(folder.command(heap, cores));
         command.addAll(command.indexOf("-cp"), runnersOptions);
+        if (memoryGibibytes > 0) {
+            command.add(command.indexOf("-cp"), "-XX:MaxRAM=" + memoryGibibytes + "g");
+        }
         command.addAll(command.indexOf("-cp"), javaOptions);
         return command;
     }
