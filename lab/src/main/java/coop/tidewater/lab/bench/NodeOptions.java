@@ -28,7 +28,8 @@ final class NodeOptions {
     @Option(
             names = "--node-memory-gb",
             paramLabel = "G",
-            description = "Each node budgets for G GiB, and its files are dropped from the system's cache every second.")
+            description =
+                    "Each node budgets for G GiB, and its files are dropped from the system's cache every second.")
     private int memoryGibibytes;
 
     @Option(names = "--node-setting", paramLabel = "NAME=VALUE", description = "A line for each node's configuration.")

@@ -2,8 +2,6 @@ package coop.tidewater.node.log;
 
 import static java.lang.System.Logger.Level.INFO;
 
-import java.util.concurrent.ForkJoinTask;
-import java.util.Optional;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.ForkProof;
@@ -18,7 +16,9 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package coop.tidewater.replica.certify;
 
-import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.MAJORITY_PATIENCE_MILLIS;
+import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
 
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.certify.PendingBlock.Applied;
