@@ -45,6 +45,7 @@ final class StateHolder {
     private volatile @Nullable LoadedState books;
     private volatile Anchor lastSeen;
     private @Nullable Target target;
+    private Optional<KeptCells> kept = Optional.empty();
 
     /** Readers cannot stop the node, so they leave what they find for the writer. */
     private volatile @Nullable StoreException damage;
@@ -78,6 +79,18 @@ final class StateHolder {
         return Optional.of(new Head(lastSeen, history.lineageAfter(lastSeen.header()), OptionalLong.of(accounts)));
     }
 
+    /** Cells that are in memory already, and should be the checkpoint's. */
+    void keepForLoading(KeptCells cells) {
+        kept = Optional.of(cells);
+    }
+
+    /** The caller must close them. */
+    Optional<KeptCells> takeKept() {
+        Optional<KeptCells> cells = kept;
+        kept = Optional.empty();
+        return cells;
+    }
+
     void loadCheckpoint() {
         books = atCheckpoint().orElse(null);
     }
@@ -85,13 +98,18 @@ final class StateHolder {
     private Optional<LoadedState> atCheckpoint() {
         Checkpoint checkpoint = Checkpoint.read(vault.store(), genesis);
         Lineage lineage = vault.history().lineageAfter(checkpoint.anchor().header());
-        Optional<LoadedState> loaded = vault.staging().isOverwriting()
-                ? Optional.empty()
-                : LoadedState.open(genesis, vault, checkpoint, cadence, lineage);
+        Optional<LoadedState> loaded =
+                vault.staging().isOverwriting() ? Optional.empty() : stateAt(checkpoint, lineage, takeKept());
         if (loaded.isEmpty()) {
             lastSeen = checkpoint.anchor();
         }
         return loaded;
+    }
+
+    /** From those cells if they are its, and otherwise from the disk. */
+    private Optional<LoadedState> stateAt(Checkpoint checkpoint, Lineage lineage, Optional<KeptCells> cells) {
+        return cells.flatMap(held -> LoadedState.around(held, genesis, vault, checkpoint, cadence, lineage))
+                .or(() -> LoadedState.open(genesis, vault, checkpoint, cadence, lineage));
     }
 
     /** Readers see no state until it has reached the newest block. */
@@ -228,7 +246,7 @@ final class StateHolder {
         dropState();
         Optional<KeptCells> cells = old.map(State::leaveCells);
         stagedBy.ifPresent(
-                earlier -> inPlace.takeOver(earlier, records -> cells.ifPresent(kept -> kept.overwrite(records))));
+                earlier -> inPlace.takeOver(earlier, records -> cells.ifPresent(held -> held.overwrite(records))));
         try {
             inPlace.take(PieceId.manifestOf(header), staged.manifest());
             Manifest whole =
@@ -249,9 +267,7 @@ final class StateHolder {
         Checkpoint checkpoint = last.restoredTo(goal.block, summary);
         vault.disk().drain();
         Lineage lineage = vault.history().lineageAfter(goal.block.header(), goal.changes);
-        LoadedState loaded = cells.flatMap(
-                        kept -> LoadedState.around(kept, genesis, vault, checkpoint, cadence, lineage))
-                .or(() -> LoadedState.open(genesis, vault, checkpoint, cadence, lineage))
+        LoadedState loaded = stateAt(checkpoint, lineage, cells)
                 .orElseThrow(() -> StoreException.damaged("a snapshot was not read back as it was written"));
         var batch = new Batch();
         History.save(goal.block, goal.changes, batch);

@@ -10,6 +10,7 @@ import coop.tidewater.ledger.genesis.FoundingCheck;
 import coop.tidewater.ledger.genesis.OldPostsCheck;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
+import coop.tidewater.ledger.state.KeptCells;
 import coop.tidewater.ledger.state.NotHeldException;
 import coop.tidewater.ledger.store.FoundingFiles;
 import coop.tidewater.ledger.store.FoundingMarks;
@@ -113,7 +114,7 @@ class FoundingCopyTest {
             store.write(List.of(
                     Run.deleting(Table.POST_BODIES, new long[] {7}),
                     Run.of(Table.POST_PAGES, 1, store.get(Table.POST_PAGES, 2).orElseThrow())));
-            FoundingCheck.runIfDue(town.genesis, store, marks, 2);
+            FoundingCheck.runIfDue(town.genesis, store, marks, 2).ifPresent(KeptCells::close);
         }
         Ledger donor = town.open();
         for (int wrongPages : new int[] {2, 0}) {

@@ -3,6 +3,7 @@ package coop.tidewater.ledger.genesis;
 import coop.tidewater.ledger.Checkpoint;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.snapshot.SnapshotStore;
+import coop.tidewater.ledger.state.KeptCells;
 import coop.tidewater.ledger.state.MissingPages;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.FoundingMarks;
@@ -15,6 +16,7 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
@@ -33,24 +35,22 @@ public final class FoundingCheck {
         this.store = store;
     }
 
-    /** @param newestPages how many of the pages of posts it checks */
-    public static void runIfDue(Genesis genesis, Store store, FoundingMarks marks, int newestPages) {
-        if (!marks.isUnchecked()) {
-            return;
-        }
-        var check = new FoundingCheck(store);
-        long firstPage;
+    /**
+     * Gives the cells that it has loaded, so that the ledger need not load them again. The caller must close them.
+     *
+     * @param newestPages how many of the pages of posts it checks
+     */
+    public static Optional<KeptCells> runIfDue(Genesis genesis, Store store, FoundingMarks marks, int newestPages) {
         try {
-            firstPage = check.requireTrue(genesis, newestPages);
+            return marks.isUnchecked()
+                    ? Optional.of(new FoundingCheck(store).run(genesis, marks, newestPages))
+                    : Optional.empty();
         } catch (MalformedException e) {
             throw StoreException.damaged("the founding state is not the one that the genesis names: " + e.getMessage());
         }
-        check.leaveToPeers();
-        marks.markChecked(firstPage);
     }
 
-    /** Gives the first page that it has checked. */
-    private long requireTrue(Genesis genesis, int newestPages) {
+    private KeptCells run(Genesis genesis, FoundingMarks marks, int newestPages) {
         Checkpoint checkpoint = Checkpoint.read(store, genesis);
         MalformedException.require(
                 checkpoint.equals(Checkpoint.founding(genesis, checkpoint.postCount())), "it is of another block");
@@ -71,16 +71,21 @@ public final class FoundingCheck {
         }
         Ledger founded = Ledger.openAtCheckpoint(genesis, store);
         MalformedException.require(founded.hasState(), "it has another root");
-        try (SnapshotStore _ = founded.vault().shelf();
-                State state = founded.books().state()) {
+        State state = founded.books().state();
+        try (SnapshotStore _ = founded.vault().shelf()) {
             state.certifiedTrees().requireEveryTreePage();
             MalformedException.require(
                     state.certifiedPosts()
                             .firstWrongPost(firstPage, this::isLeftOut)
                             .isEmpty(),
                     "a post is wrong or missing");
+            leaveToPeers();
+            marks.markChecked(firstPage);
+        } catch (RuntimeException e) {
+            state.close();
+            throw e;
         }
-        return firstPage;
+        return state.leaveCells();
     }
 
     /** Whether {@link FoundingTexts} has taken that text out. */

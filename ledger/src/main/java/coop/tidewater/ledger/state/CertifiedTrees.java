@@ -4,6 +4,7 @@ import coop.tidewater.ledger.rules.PageSource;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.protocol.proof.Anchor;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.PageRef;
 import coop.tidewater.protocol.state.StateRecord;
@@ -77,10 +78,12 @@ public final class CertifiedTrees {
     private void walkAll(UnaryOperator<LongStream> manner, Consumer<byte[]> visitor) {
         for (Owner.Kind kind : Owner.Kind.values()) {
             HotArray<?> owners = state.arrayOf(kind.table());
-            LongFunction<Optional<PageRef>> rootOf = number -> Decoder.whole(
-                            owners.certifiedBytes(number).orElseThrow(),
-                            kind.table().decoder())
-                    .rootPage();
+            LongFunction<Optional<PageRef>> rootOf = number -> {
+                byte[] record = owners.certifiedBytes(number).orElseThrow();
+                return kind == Owner.Kind.ACCOUNT && !Account.hasTree(new Decoder(record))
+                        ? Optional.empty()
+                        : Decoder.whole(record, kind.table().decoder()).rootPage();
+            };
             long[] withTrees = LongStream.range(0, owners.certifiedExtent().count())
                     .parallel()
                     .filter(number -> rootOf.apply(number).isPresent())
