@@ -11,8 +11,13 @@ import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.replica.host.Clock;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
 
 /**
@@ -40,6 +45,17 @@ public interface Platform {
 
     /** It drops what it is given after it is closed. */
     ExecutorService pool(String name, int threads, Priority priority);
+
+    /** Holds the calling thread, which is one of a pool's, until the future is done or the time has passed. */
+    default void await(CompletableFuture<?> future, Duration patience) {
+        try {
+            future.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            // The future itself tells the caller.
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
 
     /** Something that reads the disk. */
     interface DiskTask<T> {

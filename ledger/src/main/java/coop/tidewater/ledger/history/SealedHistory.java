@@ -32,10 +32,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -51,7 +49,6 @@ public final class SealedHistory implements HistoryCopy {
     private static final int SHARED_BYTES = 32 << 10;
     private static final int OPENED_PERIODS = 64;
     private static final int VOLUMES_READ_AHEAD = 16;
-    private static final int MAX_WAIT_SECONDS = 20;
 
     private record Key(Hash digest, Section.Kind kind, BlockBundles.Extent extent) {}
 
@@ -61,22 +58,30 @@ public final class SealedHistory implements HistoryCopy {
         }
     }
 
+    /** How a reader's thread waits for the seats. */
+    public interface Waiter {
+        /** Returns once the answer has come, or it has given up. */
+        void await(CompletableFuture<?> answer);
+    }
+
     private final Stripes stripes;
+    private final Waiter waiter;
     private final LongConsumer onRead;
     private final Executor aside;
     private final Recent<Key, CompletableFuture<byte[]>> ranges = new Recent<>(SHARED_RANGES);
     private final Recent<Hash, Opened> opened = new Recent<>(OPENED_PERIODS);
 
-    /** One that reads on its caller's thread alone. */
+    /** One for seats that answer at once, on its caller's thread. */
     public SealedHistory(Stripes stripes, LongConsumer onRead) {
-        this(stripes, onRead, Runnable::run);
+        this(stripes, onRead, Runnable::run, _ -> {});
     }
 
     /**
      * @param onRead hears of the bytes of each read
      * @param aside has a thread for each task, which waits for the seats
      */
-    public SealedHistory(Stripes stripes, LongConsumer onRead, Executor aside) {
+    public SealedHistory(Stripes stripes, LongConsumer onRead, Executor aside, Waiter waiter) {
+        this.waiter = waiter;
         this.aside = aside;
         this.stripes = stripes;
         this.onRead = onRead;
@@ -364,17 +369,18 @@ public final class SealedHistory implements HistoryCopy {
                 });
     }
 
-    private static <T> T await(CompletableFuture<T> future) {
+    private <T> T await(CompletableFuture<T> answer) {
+        if (!answer.isDone()) {
+            waiter.await(answer);
+        }
+        if (!answer.isDone()) {
+            throw new ArchivedException("the seats are too slow");
+        }
         try {
-            return future.get(MAX_WAIT_SECONDS, TimeUnit.SECONDS);
-        } catch (ExecutionException e) {
+            return answer.join();
+        } catch (CompletionException e) {
             throw new ArchivedException(
                     String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()));
-        } catch (TimeoutException e) {
-            throw new ArchivedException("the seats are too slow");
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new ArchivedException("the read was interrupted");
         }
     }
 }

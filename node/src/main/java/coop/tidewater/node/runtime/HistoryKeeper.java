@@ -29,6 +29,7 @@ import coop.tidewater.replica.history.Reconciler;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.SignatureChecks;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -38,8 +39,12 @@ import java.util.function.Supplier;
 
 /** Gives the {@link Reconciler} its threads and its folder. They all yield to the rest of the node, and none of their failures halts it. */
 public final class HistoryKeeper implements HistoryEffects {
+    /** Its tasks wait for peers and archives. */
+    public static final String IMPORT_THREAD = "history-import";
+
     private static final System.Logger LOG = System.getLogger(HistoryKeeper.class.getName());
     private static final int DECODING_THREADS = 2;
+    private static final Duration SEATS_PATIENCE = Duration.ofSeconds(20);
 
     private final Threads threads;
     private final ArchivePasses passes;
@@ -75,7 +80,7 @@ public final class HistoryKeeper implements HistoryEffects {
         this.pace = new CodingPace(platform);
         this.own = guarded(threads.pool("history", 1));
         this.coder = guarded(threads.humblePool("history-coder", 1));
-        this.importer = guarded(threads.humblePool("history-import", 1));
+        this.importer = guarded(threads.humblePool(IMPORT_THREAD, 1));
         this.server = guarded(threads.pool("history-server", 1));
         var shelf = new ShardShelf(new FolderStore(folder));
         this.forReaders = new Stripes(
@@ -144,7 +149,9 @@ public final class HistoryKeeper implements HistoryEffects {
 
     /** What readers of old history ask: the seats, and then those archives. */
     ArchiveSource before(ArchiveSource listed, LongConsumer onRead) {
-        return new SealedHistory(forReaders, onRead, Thread::startVirtualThread).before(listed);
+        return new SealedHistory(
+                        forReaders, onRead, Thread::startVirtualThread, answer -> threads.await(answer, SEATS_PATIENCE))
+                .before(listed);
     }
 
     void answer(ShardQuestion question, Consumer<byte[]> send) {

@@ -24,6 +24,7 @@ public final class Threads implements AutoCloseable {
     private final Platform platform;
     private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
     private final CompletableFuture<String> halt = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> closing = new CompletableFuture<>();
     private final Watchdog watchdog = new Watchdog();
     private final Gate ledgerGate = new Gate();
     private volatile boolean isStopped;
@@ -76,6 +77,13 @@ public final class Threads implements AutoCloseable {
         return keep(platform.pool(name, count, Priority.HUMBLE));
     }
 
+    /** Waits for what the other threads bring, but not beyond their end: closing would wait for the caller, and so for all its patience. */
+    public void await(CompletableFuture<?> answer, Duration patience) {
+        CompletableFuture<?> first = CompletableFuture.anyOf(answer, halt, closing);
+        platform.await(first, patience);
+        first.cancel(false);
+    }
+
     private Executor keep(ExecutorService pool) {
         pools.add(pool);
         return pool;
@@ -126,6 +134,7 @@ public final class Threads implements AutoCloseable {
     @Override
     public void close() {
         isStopped = true;
+        closing.complete(true);
         pools.forEach(ExecutorService::close);
     }
 }

@@ -20,6 +20,7 @@ import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.log.EventLog;
 import coop.tidewater.node.log.FolderDisk;
 import coop.tidewater.node.rescue.LateDisk;
+import coop.tidewater.node.runtime.HistoryKeeper;
 import coop.tidewater.node.runtime.Priority;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.api.NodeStatus;
@@ -32,12 +33,14 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -302,8 +305,20 @@ final class Computer implements Platform, Clock {
 
     @Override
     public ExecutorService pool(String name, int threads, Priority priority) {
-        return new SimulatedThread(
-                this, () -> name.equals("applier") ? Math.max(0, ledgerHeldUntilMicros - federation.nowMicros()) : 0);
+        return new SimulatedThread(this, () -> name.equals("applier") ? Math.max(0, ledgerHeldUntilMicros - federation.nowMicros()) : 0, name.equals(HistoryKeeper.IMPORT_THREAD));
+    }
+
+    @Override
+    public void await(CompletableFuture<?> future, Duration patience) {
+        federation.story().tally("waits_for_the_seats");
+        Coroutine.suspend(resume -> {
+            future.whenComplete((_, _) -> later(0, resume));
+            later(Micros.ofMillis(patience.toMillis()), resume);
+        });
+    }
+
+    Story story() {
+        return federation.story();
     }
 
     @Override

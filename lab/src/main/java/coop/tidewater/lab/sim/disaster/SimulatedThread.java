@@ -1,11 +1,12 @@
 package coop.tidewater.lab.sim.disaster;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs its tasks in order, each a moment after it could have, and now and then much later. */
 final class SimulatedThread extends AbstractExecutorService {
@@ -18,11 +19,16 @@ final class SimulatedThread extends AbstractExecutorService {
     /** For how much longer it is to begin no task. */
     private final LongSupplier heldMicros;
 
+    private final boolean mayWait;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private boolean isClosed;
 
-    SimulatedThread(Computer computer, LongSupplier heldMicros) {
+    private @Nullable Coroutine running;
+
+    /** @param mayWait whether a task may wait for others. That takes a real thread for each, so few do */
+    SimulatedThread(Computer computer, LongSupplier heldMicros, boolean mayWait) {
         this.heldMicros = heldMicros;
+        this.mayWait = mayWait;
         this.computer = computer;
     }
 
@@ -36,21 +42,33 @@ final class SimulatedThread extends AbstractExecutorService {
 
     private void awaitTurn() {
         boolean stalls = computer.random().nextInt(TASKS_PER_STALL) == 0;
-        computer.later(
-                heldMicros.getAsLong() + computer.random().nextLong(stalls ? STALL_MICROS : USUAL_DELAY_MICROS), () -> {
-                    if (!isClosed) {
-                        tasks.element().run();
-                        tasks.remove();
-                        if (!tasks.isEmpty()) {
-                            awaitTurn();
-                        }
-                    }
-                });
+        computer.later(heldMicros.getAsLong() + computer.random().nextLong(stalls ? STALL_MICROS : USUAL_DELAY_MICROS), () -> {
+            if (isClosed) {
+                return;
+            }
+            if (mayWait) {
+                running = new Coroutine(() -> computer.story().during(this::runNext));
+                running.resume();
+            } else {
+                runNext();
+            }
+        });
+    }
+
+    private void runNext() {
+        tasks.element().run();
+        tasks.remove();
+        if (!tasks.isEmpty()) {
+            awaitTurn();
+        }
     }
 
     @Override
     public void shutdown() {
         isClosed = true;
+        while (running != null && !running.hasEnded()) {
+            running.resume();
+        }
     }
 
     @Override

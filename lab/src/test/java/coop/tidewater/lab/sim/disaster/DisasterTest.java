@@ -6,9 +6,11 @@ import coop.tidewater.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +58,18 @@ class DisasterTest {
     void openSeeds(long seed) {
         assertThat(Disaster.run(seed, Versions.only(Version.SECOND), _ -> {}).violations())
                 .isEmpty();
+    }
+
+    /** In each, a node codes a period from blocks that only the seats' shards still have. */
+    @ParameterizedTest
+    @Tag("long")
+    @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    @ValueSource(longs = {42000097, 42000146})
+    void aCoderWaitsForTheSeatsInSimulatedTime(long seed) {
+        Disaster.Result result = Disaster.run(seed, _ -> {});
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts()).containsKey("waits_for_the_seats");
     }
 
     @Test
