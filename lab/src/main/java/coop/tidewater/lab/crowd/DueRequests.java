@@ -13,7 +13,6 @@ import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Role;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.SplittableRandom;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -123,7 +122,7 @@ public final class DueRequests {
         long bodySeed = random.nextLong();
         emit(
                 intent.signer(),
-                () -> new Cue.Submit(due, signer.sign(intent.signer(), number, operation(intent, bodySeed)), node));
+                () -> new Cue.Submit(due, signer.sign(intent.signer(), number, intent.toOperation(bodySeed)), node));
         Hostile hostile = draws.traffic().hostile();
         if (random.nextDouble() < hostile.badSignature()) {
             forge(due);
@@ -156,7 +155,7 @@ public final class DueRequests {
         long bodySeed = random.nextLong();
         emit(
                 intent.signer(),
-                () -> new Cue.Forgery(due, signer.forge(intent.signer(), number, operation(intent, bodySeed)), node));
+                () -> new Cue.Forgery(due, signer.forge(intent.signer(), number, intent.toOperation(bodySeed)), node));
     }
 
     private void doubleSpend(Due due, int index) {
@@ -192,19 +191,5 @@ public final class DueRequests {
         if (share.owns(cast.homeOf(owner))) {
             out.accept(cue, owner);
         }
-    }
-
-    private static Operation operation(Intent intent, long bodySeed) {
-        return switch (intent) {
-            case Intent.Transfer transfer -> new Operation.Transfer(transfer.recipient(), 1);
-            case Intent.Join join -> new Operation.Join(join.space());
-            case Intent.Role role ->
-                new Operation.SetRole(role.space(), role.member(), role.moderator() ? Role.MODERATOR : Role.MEMBER);
-            case Intent.Post post -> {
-                byte[] body = new byte[post.bodyBytes()];
-                new SplittableRandom(bodySeed).nextBytes(body);
-                yield Operation.Publish.unsalted(post.space(), body);
-            }
-        };
     }
 }

@@ -120,6 +120,15 @@ public final class PlayedNodes implements AutoCloseable {
         return doors.get(node % DOORS).address();
     }
 
+    /** As if these had come in at the played nodes' doors, and had been checked there. */
+    public void carry(List<Item> actions) {
+        gossipThread.execute(() -> gossip.spread(actions));
+    }
+
+    public long certifiedPosition() {
+        return ledger.certified().header().position();
+    }
+
     /** Unless this is 0 the real node fell behind, and was spared the checking of those blocks' signatures. */
     public long blocksServed() {
         return gossip.blocksServed();
@@ -203,8 +212,7 @@ public final class PlayedNodes implements AutoCloseable {
 
         @Override
         public void submit(List<IncomingAction> actions, BiConsumer<IncomingAction, Submission> refused) {
-            gossipThread.execute(() ->
-                    gossip.spread(actions.stream().map(IncomingAction::item).toList()));
+            carry(actions.stream().map(IncomingAction::item).toList());
         }
 
         @Override
