@@ -114,7 +114,7 @@ class AmbiguousBlocksTest {
                 assertThat(gap.get().hash()).contains(block.header().hash(genesis.hash()));
                 heights.add(gap.get().lastHeight());
             }
-            skipped.keep(block);
+            skipped.check(block).keep();
             if (block.header().height() == 7) {
                 skipped = new SkippedBlocks(storage, 0); // The node starts again.
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import coop.tidewater.ledger.blocks.Toll;
 import coop.tidewater.ledger.genesis.Founding;
 import coop.tidewater.ledger.snapshot.Arrears;
+import coop.tidewater.ledger.snapshot.Checked;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
@@ -124,7 +125,7 @@ class SnapshotTest {
 
             for (Optional<Arrears.Gap> gap; (gap = ledger.arrears().gap()).isPresent(); ) {
                 long height = Math.min(gap.get().lastHeight(), gap.get().firstHeight() + random.nextInt(4));
-                ledger.keepSkipped(blocks.get((int) height - 1));
+                ledger.checkSkipped(blocks.get((int) height - 1)).keep();
                 if (random.nextInt(40) == 0) {
                     store.losePower(random.nextInt(store.unsyncedWrites() + 1));
                     ledger = open(store);
@@ -177,7 +178,7 @@ class SnapshotTest {
         moments.clear();
 
         for (Block block : donor.blocks(1, Long.MAX_VALUE)) {
-            ledger.keepSkipped(block);
+            ledger.checkSkipped(block).keep();
             ledger.arrears();
         }
         writeLines(ledger, donor);
@@ -210,7 +211,7 @@ class SnapshotTest {
             if (owed.gap().isPresent()) {
                 Arrears.Gap gap = owed.gap().get();
                 long height = Math.min(gap.lastHeight(), gap.firstHeight() + random.nextInt(4));
-                ledger.keepSkipped(donor.blocks(height, 1).getFirst());
+                ledger.checkSkipped(donor.blocks(height, 1).getFirst()).keep();
             } else {
                 Arrears.Unlined due = owed.lines().get();
                 long from = Math.max(due.firstHeight(), due.lastHeight() - random.nextInt(4));
@@ -243,7 +244,7 @@ class SnapshotTest {
             ledger.take(id, source.piece(id).orElseThrow());
         }
         source.blocks(ledger.arrears().gap().get().firstHeight(), Long.MAX_VALUE)
-                .forEach(ledger::keepSkipped);
+                .forEach(skipped -> ledger.checkSkipped(skipped).keep());
         assertThat(ledger.arrears().isNone()).isFalse();
         writeLines(ledger, source);
 
@@ -258,8 +259,9 @@ class SnapshotTest {
     }
 
     private static void writeLines(Ledger ledger, Ledger source, long first, long last) {
-        assertThat(ledger.keepChains(
-                        first, last, source.chainsBefore(first, last).orElseThrow()))
+        assertThat(ledger.checkChains(
+                                first, last, source.chainsBefore(first, last).orElseThrow())
+                        .keep())
                 .isEqualTo(Delivery.KEPT);
     }
 
@@ -269,7 +271,8 @@ class SnapshotTest {
         Ledger ledger = open(history.town.founded.copy());
         advance(ledger, 12);
         restoreHotState(ledger);
-        donor.blocks(1, Long.MAX_VALUE).forEach(ledger::keepSkipped);
+        donor.blocks(1, Long.MAX_VALUE)
+                .forEach(skipped -> ledger.checkSkipped(skipped).keep());
         Arrears.Unlined due = ledger.arrears().lines().orElseThrow();
         long first = due.firstHeight();
         long last = due.lastHeight();
@@ -279,18 +282,44 @@ class SnapshotTest {
         for (int i = 0; i < genuine.length; i++) {
             byte[] changed = genuine.clone();
             changed[i] ^= (byte) (1 << i % Byte.SIZE);
-            assertThat(ledger.keepChains(first, last, changed)).isEqualTo(Delivery.FORGED);
-            assertThat(ledger.keepChains(first, last, Arrays.copyOf(genuine, i)))
+            assertThat(ledger.checkChains(first, last, changed).keep()).isEqualTo(Delivery.FORGED);
+            assertThat(ledger.checkChains(first, last, Arrays.copyOf(genuine, i))
+                            .keep())
                     .isEqualTo(Delivery.FORGED);
         }
-        assertThat(ledger.keepChains(first, last, donor.chainsBefore(last, last).orElseThrow()))
+        assertThat(ledger.checkChains(
+                                first, last, donor.chainsBefore(last, last).orElseThrow())
+                        .keep())
                 .isEqualTo(Delivery.FORGED);
         assertThat(ledger.chainsBefore(first, last)).isEmpty();
 
-        assertThat(ledger.keepChains(first, last, genuine)).isEqualTo(Delivery.KEPT);
-        assertThat(ledger.keepChains(first, last, genuine)).isEqualTo(Delivery.SURPLUS);
+        assertThat(ledger.checkChains(first, last, genuine).keep()).isEqualTo(Delivery.KEPT);
+        assertThat(ledger.checkChains(first, last, genuine).keep()).isEqualTo(Delivery.SURPLUS);
         assertThat(ledger.arrears().lines()).isEmpty();
         assertThat(ledger.chainsBefore(first, last)).contains(genuine);
+    }
+
+    @Test
+    void chainsThatWereCheckedBeforeTheLedgerWentOnAreNotKept() {
+        advance(donor, 30);
+        Ledger ledger = open(history.town.founded.copy());
+        restoreHotState(ledger);
+        donor.blocks(1, Long.MAX_VALUE)
+                .forEach(skipped -> ledger.checkSkipped(skipped).keep());
+        Arrears.Unlined due = ledger.arrears().lines().orElseThrow();
+        byte[] chains = donor.chainsBefore(due.firstHeight(), due.lastHeight()).orElseThrow();
+        Checked late = ledger.checkChains(due.firstHeight(), due.lastHeight(), chains);
+
+        advance(donor, history.blocks());
+        restoreHotState(ledger);
+        donor.blocks(1, Long.MAX_VALUE)
+                .forEach(skipped -> ledger.checkSkipped(skipped).keep());
+        assertThat(ledger.arrears().lines().orElseThrow().lastHeight()).isGreaterThan(due.lastHeight());
+
+        assertThat(late.keep()).isEqualTo(Delivery.SURPLUS);
+        writeLines(ledger, donor);
+        assertThat(ledger.arrears().lines()).isEmpty();
+        assertThat(ledger.chainsBefore(due.firstHeight(), due.lastHeight())).contains(chains);
     }
 
     /** The ledger is half way through one gap's lines when it takes another snapshot, and later gives them all to a third. */
@@ -300,7 +329,8 @@ class SnapshotTest {
         var store = new MemoryStore();
         Ledger ledger = open(store);
         restoreHotState(ledger);
-        donor.blocks(1, Long.MAX_VALUE).forEach(ledger::keepSkipped);
+        donor.blocks(1, Long.MAX_VALUE)
+                .forEach(skipped -> ledger.checkSkipped(skipped).keep());
         writeLines(ledger, donor, 30, ledger.arrears().lines().orElseThrow().lastHeight());
         advance(donor, history.blocks());
         restoreHotState(ledger);
@@ -314,7 +344,8 @@ class SnapshotTest {
         restoreHotState(third);
         fetchAll(third);
         advance(third, history.blocks());
-        second.blocks(1, Long.MAX_VALUE).forEach(third::keepSkipped);
+        second.blocks(1, Long.MAX_VALUE)
+                .forEach(skipped -> third.checkSkipped(skipped).keep());
         writeLines(third, second);
         NaiveTwinTest.checkLines(history, third);
     }
@@ -329,7 +360,8 @@ class SnapshotTest {
         for (PieceId id; (id = nextWanted(ledger)) != null; ) {
             ledger.take(id, source.piece(id).orElseThrow());
         }
-        source.blocks(1, Long.MAX_VALUE).forEach(ledger::keepSkipped);
+        source.blocks(1, Long.MAX_VALUE)
+                .forEach(skipped -> ledger.checkSkipped(skipped).keep());
 
         assertThat(ledger.arrears().isNone()).isFalse();
         assertThat(ledger.isFillingIn()).isFalse();
@@ -369,7 +401,8 @@ class SnapshotTest {
         long released = source.governance().archives().released().height();
         assertThat(released).isPositive();
         assertThat(ledger.arrears().gap().orElseThrow().firstHeight()).isEqualTo(released + 1);
-        source.blocks(released + 1, Long.MAX_VALUE).forEach(ledger::keepSkipped);
+        source.blocks(released + 1, Long.MAX_VALUE)
+                .forEach(skipped -> ledger.checkSkipped(skipped).keep());
         assertThat(ledger.arrears().isNone()).isTrue();
     }
 

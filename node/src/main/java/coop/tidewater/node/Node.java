@@ -234,6 +234,7 @@ public final class Node implements AutoCloseable {
                 ledger,
                 gate.before(threads.start("donor")),
                 gate.before(threads.start("donor-of-chains")),
+                gate.before(threads.start("filler")),
                 history,
                 threads.start("tickets", Watchdog.LONG, Priority.GRAPH),
                 log,

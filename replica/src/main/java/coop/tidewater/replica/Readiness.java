@@ -12,7 +12,7 @@ import coop.tidewater.replica.host.Submission;
 import coop.tidewater.replica.mempool.Mempool;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.sync.BlockSync;
-import coop.tidewater.replica.sync.ChunkFetcher;
+import coop.tidewater.replica.sync.Filler;
 import coop.tidewater.replica.sync.ReadGate;
 import coop.tidewater.replica.sync.SnapshotSync;
 import coop.tidewater.replica.wire.Message;
@@ -30,7 +30,7 @@ record Readiness(
         ReadGate readGate,
         BlockSync blockSync,
         SnapshotSync snapshotSync,
-        ChunkFetcher chunks,
+        Filler filler,
         FillingIn fillingIn,
         Clock clock) {
     Submission ability() {
@@ -74,7 +74,7 @@ record Readiness(
     }
 
     Progress progress() {
-        Optional<String> amounts = chunks.progress().map(": "::concat);
+        Optional<String> amounts = filler.progress().map(": "::concat);
         Optional<String> waitingFor = Optional.of("its disk to finish a write")
                 .filter(_ -> durability.isStuck())
                 .or(clockDoubt::waitingFor)

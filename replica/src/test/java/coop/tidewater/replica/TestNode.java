@@ -17,6 +17,7 @@ import coop.tidewater.replica.peers.LinkEstimate;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.Reputation;
 import coop.tidewater.replica.peers.SendQueue;
+import coop.tidewater.replica.sync.Filling;
 import coop.tidewater.replica.wire.Message;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -38,6 +39,8 @@ public final class TestNode implements Clock {
 
     public final List<Note> notes = new ArrayList<>();
 
+    public final List<Filling> fillings = new ArrayList<>();
+
     /** The names of all other effects. */
     public final List<String> called = new ArrayList<>();
 
@@ -50,6 +53,7 @@ public final class TestNode implements Clock {
                 case "send" -> sent.add(new Sent((int) arguments[0], (Message) arguments[1]));
                 case "broadcast" -> broadcast.add((Message) arguments[1]);
                 case "note" -> notes.add((Note) arguments[0]);
+                case "keep" -> fillings.add((Filling) arguments[0]);
                 default -> called.add(method.getName());
             });
     public final SendQueue sendQueue = new SendQueue(effects, this);

@@ -62,6 +62,9 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
     /** The threads that fetch ahead and hash beside the one that applies, for each action. */
     static final double HELPING_TO_APPLY = 3.7;
 
+    /** The writer's part in keeping an action or a chain that a snapshot skipped. */
+    static final double INDEXING = 0.2;
+
     /** The compilers, in the first 20 s after a restart under load. */
     static final double COMPILING = 20e6;
 

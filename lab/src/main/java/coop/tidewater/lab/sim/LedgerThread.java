@@ -4,18 +4,23 @@ import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.cpu.ThreadPool;
 import coop.tidewater.lab.sim.store.StandInLines;
+import coop.tidewater.replica.sync.Filling;
+import coop.tidewater.replica.wire.Message;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the time that the ledger's one writer takes. It works in the order asked, but certificates go first. */
 final class LedgerThread {
     private static final long FIRST = -1;
+    private static final int BYTES_PER_ACTION = 134;
 
     private final Costs costs;
     private final SignatureThreads signatures;
     private final ThreadPool writer;
     private final ThreadPool disk;
     private final ThreadPool helpers;
+    private final ThreadPool filler;
     private long nextRank;
     private @Nullable OrderedRound prepared;
 
@@ -28,6 +33,7 @@ final class LedgerThread {
         writer = new ThreadPool(processor, 1, false);
         writer.restAfterEachJob(limits::ledgerRestMicros);
         helpers = new ThreadPool(processor, 1, false);
+        filler = new ThreadPool(processor, 1, false);
         disk = new ThreadPool(processor, 1, false);
     }
 
@@ -101,15 +107,16 @@ final class LedgerThread {
         runUnlessSkipped(nextRank++, actions, costs.replaying(actions, payments), storing(actions + payments, then));
     }
 
-    /** It is parsed, hashed and stored, but not run. */
-    void keepSkipped(long positions, Runnable then) {
-        run(positions * 2 * Costs.ACTION_PARSING, storing(positions, then));
-    }
-
-    /** For each chain a line is made and hashed, and a record is looked up. */
-    void keepChains(int bytes, Runnable then) {
-        long chains = bytes / StandInLines.CHAIN_BYTES;
-        run(costs.applying(chains), storing(chains, then));
+    /**
+     * A skipped block is parsed, hashed and stored, but not run. For each chain a line is made and hashed, and a record is looked up.
+     *
+     * @param check gives the writer's part
+     */
+    void keepOfThePast(Filling filling, Supplier<Runnable> check) {
+        boolean isChains = filling.request() instanceof Message.AskChains;
+        long count = filling.sizeBytes() / (isChains ? StandInLines.CHAIN_BYTES : BYTES_PER_ACTION);
+        double checking = isChains ? costs.applying(count) : Costs.BLS_CHECK + count * 2 * Costs.ACTION_PARSING;
+        filler.run(0, checking, () -> run(count * Costs.INDEXING, storing(count, check.get())));
     }
 
     private Runnable storing(long actions, Runnable then) {

@@ -148,16 +148,18 @@ final class ShardedNetwork {
                     }
                     ledger.arrears()
                             .gap()
-                            .ifPresent(gap -> ledger.keepSkipped(
-                                    donor.blocks(gap.firstHeight(), 0).getFirst()));
+                            .ifPresent(gap -> ledger.checkSkipped(
+                                            donor.blocks(gap.firstHeight(), 0).getFirst())
+                                    .keep());
                     ledger.arrears()
                             .lines()
                             .filter(_ -> givesLines)
-                            .ifPresent(lines -> ledger.keepChains(
-                                    lines.firstHeight(),
-                                    lines.lastHeight(),
-                                    donor.chainsBefore(lines.firstHeight(), lines.lastHeight())
-                                            .orElseThrow()));
+                            .ifPresent(lines -> ledger.checkChains(
+                                            lines.firstHeight(),
+                                            lines.lastHeight(),
+                                            donor.chainsBefore(lines.firstHeight(), lines.lastHeight())
+                                                    .orElseThrow())
+                                    .keep());
                 }
             } while (ledger.arrears().lacksPosts()
                     || ledger.arrears().gap().isPresent()

@@ -4,6 +4,8 @@ import coop.tidewater.ledger.Cadence;
 import coop.tidewater.ledger.Storage;
 import coop.tidewater.ledger.execution.Outcomes;
 import coop.tidewater.ledger.snapshot.Arrears.Gap;
+import coop.tidewater.ledger.snapshot.Checked;
+import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.store.Batch;
 import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.Table;
@@ -131,17 +133,21 @@ public final class SkippedBlocks {
                 .sum();
     }
 
-    public void keep(Block block) {
-        long height = block.header().height();
-        Map.Entry<Long, Long> gap = gaps.ceilingEntry(height);
-        if (gap != null && height >= gap.getValue() && !early.contains(height)) {
-            Outcomes outcomes = outcomesOf(block);
-            var batch = new Batch();
-            History.save(block, outcomes, batch);
-            vault.disk().awaitRoom();
-            vault.disk().submit(batch);
-            enter(block, outcomes);
-        }
+    /** Any thread may call this. */
+    public Checked check(Block block) {
+        Outcomes outcomes = outcomesOf(block);
+        var batch = new Batch();
+        History.save(block, outcomes, batch);
+        return () -> {
+            long height = block.header().height();
+            Map.Entry<Long, Long> gap = gaps.ceilingEntry(height);
+            if (gap != null && height >= gap.getValue() && !early.contains(height)) {
+                vault.disk().awaitRoom();
+                vault.disk().submit(batch);
+                enter(block, outcomes);
+            }
+            return Delivery.KEPT;
+        };
     }
 
     private static Outcomes outcomesOf(Block block) {

@@ -3,6 +3,7 @@ package coop.tidewater.ledger.blocks;
 import coop.tidewater.ledger.Storage;
 import coop.tidewater.ledger.lines.LineStretch;
 import coop.tidewater.ledger.snapshot.Arrears.Unlined;
+import coop.tidewater.ledger.snapshot.Checked;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.ledger.store.Batch;
@@ -33,7 +34,7 @@ import java.util.stream.LongStream;
  * It may stop at any height, as it must where history is released. Only the writer changes this.
  */
 public final class SkippedLines {
-    /** A stretch of several blocks keeps within both. That bounds how long it holds up the writer here, and a peer's disk. */
+    /** A stretch of several blocks keeps within both. That bounds what one answer costs here, and at a peer's disk. */
     private static final int MAX_STRETCH_ACTIONS = 1 << 13;
 
     private static final int MAX_STRETCH_BLOCKS = 1 << 10;
@@ -50,13 +51,16 @@ public final class SkippedLines {
         }
     }
 
+    /** Once the writer has named it, the proved chains stay as they are until it names another. */
+    private record Due(long ordinal, Unlined stretch) {}
+
     private final Storage vault;
 
     /** By the ordinal of the snapshot's checkpoint. */
     private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
 
     /** The end of the newest gap, if it has been looked at. */
-    private volatile Optional<Unlined> next = Optional.empty();
+    private volatile Optional<Due> next = Optional.empty();
 
     public SkippedLines(Storage vault) {
         this.vault = vault;
@@ -111,19 +115,20 @@ public final class SkippedLines {
 
     /** To be called only while no unreleased block is lacking. So one that is not on the disk is released. */
     public Optional<Unlined> next(long releasedHeight) {
-        next = next.filter(stretch -> stretch.firstHeight() > releasedHeight);
+        next = next.filter(due -> due.stretch.firstHeight() > releasedHeight);
         for (Map.Entry<Long, Gap> gap; next.isEmpty() && (gap = gaps.lastEntry()) != null; ) {
-            next = endOf(gap.getValue(), releasedHeight);
+            long ordinal = gap.getKey();
+            next = endOf(gap.getValue(), releasedHeight).map(stretch -> new Due(ordinal, stretch));
             if (next.isEmpty()) {
-                close(gap.getKey());
+                close(ordinal);
             }
         }
-        return next;
+        return next.map(Due::stretch);
     }
 
     /** The last block whose lines it is waiting for, or 0. Any thread may ask. */
     public long awaitedHeight() {
-        return next.map(Unlined::lastHeight).orElse(0L);
+        return next.map(due -> due.stretch.lastHeight()).orElse(0L);
     }
 
     /** It begins and ends with a block that has actions. */
@@ -178,30 +183,44 @@ public final class SkippedLines {
         }
     }
 
-    /** Takes the chains before the {@linkplain #next next} stretch, or before the end of it. */
-    public Delivery keep(long firstHeight, long lastHeight, byte[] chains) {
-        Optional<LineStretch> stretch =
-                next.filter(due -> due.endsWith(firstHeight, lastHeight)).flatMap(_ -> read(firstHeight, lastHeight));
-        if (stretch.isEmpty()) {
-            next = Optional.empty();
-            return Delivery.SURPLUS;
-        }
-        long ordinal = gaps.lastKey();
+    /** Takes the chains before the {@linkplain #next next} stretch, or before the end of it. Any thread may call this. */
+    public Checked check(long firstHeight, long lastHeight, byte[] chains) {
+        Optional<Due> due = next.filter(named -> named.stretch.endsWith(firstHeight, lastHeight));
+        Optional<Checked> checked = due.flatMap(named ->
+                read(firstHeight, lastHeight).map(stretch -> write(named.ordinal, firstHeight, stretch, chains)));
+        return () -> {
+            // If it names another by now, the check may have read chains that were changing, and shows nothing.
+            if (checked.isEmpty() || !next.equals(due)) {
+                next = Optional.empty();
+                return Delivery.SURPLUS;
+            }
+            return checked.get().keep();
+        };
+    }
+
+    private Checked write(long ordinal, long firstHeight, LineStretch stretch, byte[] chains) {
         LineStretch.Written written;
         try {
-            written = stretch.get().writeFrom(chains, account -> provedChain(ordinal, account));
+            written = stretch.writeFrom(chains, account -> provedChain(ordinal, account));
         } catch (MalformedException e) {
-            return Delivery.FORGED;
+            return () -> Delivery.FORGED;
+        } catch (StoreException unlessTheGapHasClosed) {
+            return () -> {
+                throw unlessTheGapHasClosed;
+            };
         }
         // One batch, so that the lines, the chains and the gap agree whenever power is lost.
         var batch = new Batch();
         var proved = new Run.Builder(Table.SKIPPED_CHAINS);
         written.chainsBefore().forEach((account, chain) -> proved.add(keyOf(ordinal, account), chain::encode));
         batch.add(proved.build());
-        put(ordinal, new Gap(gaps.lastEntry().getValue().afterHeight, firstHeight - 1), batch);
-        vault.disk().awaitRoom();
-        vault.lines().submitWith(batch, written);
-        return Delivery.KEPT;
+        Runnable submit = vault.lines().addTo(batch, written);
+        return () -> {
+            put(ordinal, new Gap(gaps.lastEntry().getValue().afterHeight, firstHeight - 1), batch);
+            vault.disk().awaitRoom();
+            submit.run();
+            return Delivery.KEPT;
+        };
     }
 
     private LineChain provedChain(long ordinal, long account) {

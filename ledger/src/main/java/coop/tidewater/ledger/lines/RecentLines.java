@@ -97,12 +97,14 @@ public final class RecentLines implements LineSource {
         blocks.forEach(each -> unsaved.remove(each.block.position(), each));
     }
 
-    /** Saves lines that it has none of, in one write with that batch. */
-    public void submitWith(Batch batch, LineStretch.Written skipped) {
+    /** Puts lines that it has none of into that batch, on any thread. What it gives submits the batch, and is for the writer. */
+    public Runnable addTo(Batch batch, LineStretch.Written skipped) {
         BlockHeader last = skipped.lastBlock();
         Saved volume = merge(skipped.afterPosition(), last, skipped.lines(), batch::add);
-        disk.submit(batch);
-        disk.then(_ -> note(volume, last.position()));
+        return () -> {
+            disk.submit(batch);
+            disk.then(_ -> note(volume, last.position()));
+        };
     }
 
     private static Saved merge(long after, BlockHeader last, List<LineLog> lines, Consumer<Run> toSave) {

@@ -7,7 +7,7 @@ import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Lineage;
 import java.util.List;
 
-/** A ledger as it takes its state from peers. Only its writer calls this. */
+/** A ledger as it takes its state from peers. Only its writer calls this, but for the checks. */
 public interface Restorable {
     /** False on a disk whose hot state is not whole, until it has been restored. */
     boolean hasState();
@@ -31,11 +31,11 @@ public interface Restorable {
 
     Arrears arrears();
 
-    /** Saves a block of a {@linkplain Arrears#gap gap}. The caller has checked its certificate and its body. */
-    void keepSkipped(Block block);
+    /** Reads a block of a {@linkplain Arrears#gap gap}, on any thread. The caller has checked its certificate and its body. */
+    Checked checkSkipped(Block block);
 
-    /** Checks a peer's {@linkplain Donor#chainsBefore chains}, and saves the {@linkplain Arrears#lines lines} that follow from them. */
-    Delivery keepChains(long firstHeight, long lastHeight, byte[] chains);
+    /** Makes the {@linkplain Arrears#lines lines} that follow from a peer's {@linkplain Donor#chainsBefore chains}, on any thread. */
+    Checked checkChains(long firstHeight, long lastHeight, byte[] chains);
 
     /** The newest certified block, and the roster after it. */
     Applied head();

@@ -9,7 +9,6 @@ import coop.tidewater.ledger.execution.Applied;
 import coop.tidewater.ledger.execution.BegunBlock;
 import coop.tidewater.ledger.execution.BlockToReplay;
 import coop.tidewater.ledger.execution.CheckedEvent;
-import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.node.rescue.LogAheadOfLedger;
 import coop.tidewater.node.signatures.SignaturePool;
@@ -20,7 +19,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Committee;
-import coop.tidewater.replica.wire.Message;
+import coop.tidewater.replica.sync.Filling;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -191,16 +190,10 @@ public final class Applier {
         });
     }
 
-    void keep(int peer, PieceId id, byte[] chunk) {
-        thread.execute(() -> restorer.keep(peer, id, chunk));
-    }
-
-    void keepSkipped(Block block) {
-        thread.execute(() -> restorer.keepSkipped(block));
-    }
-
-    void keepChains(int peer, Message.AskChains request, byte[] chains) {
-        thread.execute(() -> restorer.keepChains(peer, request, chains));
+    /** It checks on the caller's thread. */
+    void keep(Filling filling) {
+        var checked = filling.checkFor(ledger);
+        thread.execute(() -> restorer.keep(filling, checked));
     }
 
     private void report(Applied applied) {

@@ -7,7 +7,6 @@ import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.execution.DivergenceException;
 import coop.tidewater.ledger.snapshot.Donor;
-import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.node.Connections;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.log.LogWriter;
@@ -31,6 +30,7 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.host.Note;
+import coop.tidewater.replica.sync.Filling;
 import coop.tidewater.replica.wire.Message;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +47,7 @@ public record RealEffects(
         Ledger ledger,
         Executor donorThread,
         Executor chainsThread,
+        Executor fillerThread,
         HistoryKeeper history,
         Executor ticketThread,
         LogWriter log,
@@ -106,7 +107,7 @@ public record RealEffects(
         }
     }
 
-    /** A short answer may take long to find, so the link does not bound this work. Liars can have half a core, and hold up no block. */
+    /** A short answer may take long to find or to check, so the link does not bound this work. It gets half a core, and holds up no block. */
     private static void restAfter(Runnable work) {
         long beganNanos = System.nanoTime();
         work.run();
@@ -210,18 +211,12 @@ public record RealEffects(
     }
 
     @Override
-    public void keep(int peer, PieceId id, byte[] chunk) {
-        applier.keep(peer, id, chunk);
-    }
-
-    @Override
-    public void keepSkipped(Block block) {
-        applier.keepSkipped(block);
-    }
-
-    @Override
-    public void keepChains(int peer, Message.AskChains request, byte[] chains) {
-        applier.keepChains(peer, request, chains);
+    public void keep(Filling filling) {
+        if (filling.isOfThePast()) {
+            fillerThread.execute(() -> restAfter(() -> applier.keep(filling)));
+        } else {
+            applier.keep(filling);
+        }
     }
 
     @Override

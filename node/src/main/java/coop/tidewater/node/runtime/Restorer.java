@@ -1,18 +1,17 @@
 package coop.tidewater.node.runtime;
 
 import coop.tidewater.ledger.snapshot.Arrears;
+import coop.tidewater.ledger.snapshot.Checked;
 import coop.tidewater.ledger.snapshot.Delivery;
-import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Restorable;
 import coop.tidewater.ledger.snapshot.Shortfall;
 import coop.tidewater.ledger.state.NotHeldException;
-import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.replica.Replica;
-import coop.tidewater.replica.wire.Message;
+import coop.tidewater.replica.sync.Filling;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -54,9 +53,9 @@ public final class Restorer {
         reportShortfall();
     }
 
-    public void keep(int peer, PieceId id, byte[] chunk) {
-        Delivery delivery = ledger.take(id, chunk);
-        replica.accept(core -> core.checked(peer, id, chunk.length, delivery));
+    public void keep(Filling filling, Checked checked) {
+        Delivery delivery = checked.keep();
+        replica.accept(core -> core.checked(filling, delivery));
         BlockHeader snapshot = target;
         if (snapshot != null && !ledger.isRestoring()) {
             target = null;
@@ -66,17 +65,6 @@ public final class Restorer {
         }
         runHeldBack();
         reportShortfall();
-    }
-
-    public void keepSkipped(Block block) {
-        ledger.keepSkipped(block);
-        reportShortfall();
-    }
-
-    public void keepChains(int peer, Message.AskChains request, byte[] chains) {
-        Delivery delivery = ledger.keepChains(request.firstHeight(), request.lastHeight(), chains);
-        reportShortfall(); // First, or the replica would ask for the same again.
-        replica.accept(core -> core.checkedChains(peer, delivery));
     }
 
     private void runHeldBack() {

@@ -264,7 +264,8 @@ class ArchiveReadsTest {
 
     private void fillIn(Ledger ledger) {
         for (Optional<Arrears.Gap> gap; (gap = ledger.arrears().gap()).isPresent(); ) {
-            ledger.keepSkipped(node.ledger.blocks(gap.get().firstHeight(), 1).getFirst());
+            ledger.checkSkipped(node.ledger.blocks(gap.get().firstHeight(), 1).getFirst())
+                    .keep();
         }
     }
 

@@ -600,12 +600,15 @@ class ReleaseVoteTest extends WithAnArchive {
                             id -> restored.ledger.take(id, node.ledger.piece(id).orElseThrow()));
         }
         long first = restored.ledger.arrears().gap().orElseThrow().firstHeight();
-        node.ledger.blocks(first, Long.MAX_VALUE).forEach(restored.ledger::keepSkipped);
+        node.ledger
+                .blocks(first, Long.MAX_VALUE)
+                .forEach(skipped -> restored.ledger.checkSkipped(skipped).keep());
         for (Optional<Arrears.Unlined> due; (due = restored.ledger.arrears().lines()).isPresent(); ) {
             long from = due.get().firstHeight();
             long to = due.get().lastHeight();
-            restored.ledger.keepChains(
-                    from, to, node.ledger.chainsBefore(from, to).orElseThrow());
+            restored.ledger
+                    .checkChains(from, to, node.ledger.chainsBefore(from, to).orElseThrow())
+                    .keep();
         }
         assertThat(restored.ledger.arrears().isNone()).isTrue();
         return restored;

@@ -11,6 +11,7 @@ import coop.tidewater.ledger.execution.BlockToReplay;
 import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.history.SealingView;
 import coop.tidewater.ledger.snapshot.Arrears;
+import coop.tidewater.ledger.snapshot.Checked;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.snapshot.Shortfall;
@@ -338,13 +339,13 @@ public final class RealLedger implements NodeLedger {
     }
 
     @Override
-    public void keepSkipped(Block block) {
-        ledger.keepSkipped(block);
+    public Checked checkSkipped(Block block) {
+        return ledger.checkSkipped(block);
     }
 
     @Override
-    public Delivery keepChains(long firstHeight, long lastHeight, byte[] chains) {
-        return ledger.keepChains(firstHeight, lastHeight, chains);
+    public Checked checkChains(long firstHeight, long lastHeight, byte[] chains) {
+        return ledger.checkChains(firstHeight, lastHeight, chains);
     }
 
     @Override

@@ -6,6 +6,7 @@ import coop.tidewater.ledger.execution.Applied;
 import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.rules.payments.PaymentPace;
 import coop.tidewater.ledger.snapshot.Arrears;
+import coop.tidewater.ledger.snapshot.Checked;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.LeanBody;
 import coop.tidewater.ledger.snapshot.PieceId;
@@ -326,13 +327,16 @@ public final class StandInHistory {
         }
 
         @Override
-        public void keepSkipped(Block block) {
-            certified.putIfAbsent(block.header().height(), block.certified());
+        public Checked checkSkipped(Block block) {
+            return () -> {
+                certified.putIfAbsent(block.header().height(), block.certified());
+                return Delivery.KEPT;
+            };
         }
 
         @Override
-        public Delivery keepChains(long firstHeight, long lastHeight, byte[] chains) {
-            return lines.keep(firstHeight, lastHeight, chains);
+        public Checked checkChains(long firstHeight, long lastHeight, byte[] chains) {
+            return () -> lines.keep(firstHeight, lastHeight, chains);
         }
 
         @Override

@@ -1,0 +1,7 @@
+package coop.tidewater.ledger.snapshot;
+
+/** A peer's answer whose costly checks are done. The rest is short, and for the ledger's writer. */
+public interface Checked {
+    /** The ledger may have gone on since the check, and then keeps only what it still lacks. */
+    Delivery keep();
+}
