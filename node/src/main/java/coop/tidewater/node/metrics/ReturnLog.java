@@ -1,5 +1,6 @@
 package coop.tidewater.node.metrics;
 
+import static coop.tidewater.replica.Tuning.FAR_BEHIND_BLOCKS;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 
 import coop.tidewater.replica.host.Counters;
@@ -11,9 +12,6 @@ import java.util.function.Consumer;
 
 /** Says where the time of a return goes: a line for each stage, with what was fetched and applied in it. For the replica's thread. */
 public final class ReturnLog {
-    /** A smaller lag comes and goes with a lost packet or a collection. */
-    private static final int BEHIND_BLOCKS = 4 * FRESH_ROUNDS;
-
     /** A long stage gets a line after this time, and then ever more seldom. */
     private static final int FIRST_INTERIM_MILLIS = 4_000;
 
@@ -89,10 +87,10 @@ public final class ReturnLog {
         if (counters.count(Mark.SNAPSHOTS_BEGUN) > counters.count(Mark.SNAPSHOTS_RESTORED)) {
             return Stage.SNAPSHOT;
         }
-        if (lagBlocks - heldBlocks > (stage == Stage.FETCHING ? FRESH_ROUNDS : BEHIND_BLOCKS)) {
+        if (lagBlocks - heldBlocks > (stage == Stage.FETCHING ? FRESH_ROUNDS : FAR_BEHIND_BLOCKS)) {
             return Stage.FETCHING;
         }
-        if (lagBlocks > (isBehind() ? 0 : BEHIND_BLOCKS)) {
+        if (lagBlocks > (isBehind() ? 0 : FAR_BEHIND_BLOCKS)) {
             return Stage.APPLYING;
         }
         if (stage == Stage.LINKING && !progress.isCurrent()) {

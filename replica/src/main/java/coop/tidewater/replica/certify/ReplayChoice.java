@@ -1,5 +1,6 @@
 package coop.tidewater.replica.certify;
 
+import static coop.tidewater.replica.Tuning.FAR_BEHIND_BLOCKS;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LONG_ROUND_ITEMS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
@@ -18,6 +19,7 @@ final class ReplayChoice {
     /** The newest round of this epoch's events that this node read from its own log. */
     private long loggedRound = -1;
 
+    private long lagBlocks;
     private boolean isLedgerBehind;
 
     ReplayChoice(Peers peers) {
@@ -29,8 +31,18 @@ final class ReplayChoice {
     }
 
     void review(BlockHeader certified, long backlogMillis) {
-        isLedgerBehind = (isLedgerBehind || backlogMillis > STUCK_MILLIS)
-                && peers.honestHeight() - certified.height() > FRESH_ROUNDS;
+        lagBlocks = peers.honestHeight() - certified.height();
+        isLedgerBehind = (isLedgerBehind || isFarBehind() || backlogMillis > STUCK_MILLIS) && lagBlocks > FRESH_ROUNDS;
+    }
+
+    /** If so, the peers will have the block of a round that is ordered now, by the time that the ledger gets there. */
+    boolean isFarBehind() {
+        return lagBlocks > FAR_BEHIND_BLOCKS;
+    }
+
+    /** How many of the next blocks are likely to come from peers. */
+    long blocksExpected() {
+        return isLedgerBehind ? lagBlocks : 0;
     }
 
     /**

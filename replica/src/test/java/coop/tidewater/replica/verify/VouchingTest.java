@@ -1,5 +1,6 @@
 package coop.tidewater.replica.verify;
 
+import static coop.tidewater.replica.Tuning.FAR_BEHIND_BLOCKS;
 import static coop.tidewater.replica.Tuning.UNCHECKED_ITEMS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +57,22 @@ class VouchingTest {
 
         vouching.foundGood(flood.ref());
         assertThat(tips.mayChoose(CREATOR)).isTrue();
+    }
+
+    @Test
+    void aNodeThatChecksEverythingChecksNothingWhileItsLedgerIsFarBehind() {
+        var checksAll = new Vouching(
+                node.roster, Pace.standard(4), graph, tips, certifier, node.peers, node.effects, node, node.counters);
+        node.peers.seated().forEach(peer -> node.peers.claims(peer.id, FAR_BEHIND_BLOCKS, 0));
+        certifier.tick();
+        checksAll.admitted(eventIn(1), 0);
+        assertThat(node.called).containsExactly("check");
+
+        node.peers.seated().forEach(peer -> node.peers.claims(peer.id, FAR_BEHIND_BLOCKS + 1, 0));
+        certifier.tick();
+        checksAll.admitted(eventIn(2), 0);
+        assertThat(node.called).containsExactly("check");
+        assertThat(certifier.prefersBlocks()).isTrue();
     }
 
     @Test
@@ -128,10 +145,17 @@ class VouchingTest {
         return eventOf(CREATOR, items);
     }
 
+    private static Event eventIn(long round) {
+        return eventOf(new Slot(CREATOR, round, 0), List.of(new Item(new byte[Signature.BYTES])));
+    }
+
     private static Event eventOf(int creator, List<Item> items) {
+        return eventOf(new Slot(creator, 0, 0), items);
+    }
+
+    private static Event eventOf(Slot slot, List<Item> items) {
         var blank = new byte[Signature.BYTES];
         Payload payload = Payload.of(items);
-        return Event.create(
-                NONE, EpochId.first(NONE), new Slot(creator, 0, 0), List.of(), 0, payload, _ -> Signature.of(blank));
+        return Event.create(NONE, EpochId.first(NONE), slot, List.of(), 0, payload, _ -> Signature.of(blank));
     }
 }
