@@ -325,6 +325,8 @@ export class Failover implements Itinerary {
     if (!attempt?.isOpen) return;
     attempt.isOpen = false;
     this.#isOneShort ||= !attempt.wasOverdue;
+    // A node that asks for a pause is heard, so the earlier silences were other nodes' and not the link's.
+    if (retryAfter > 0) this.#silences = 0;
     attempt.until = now + this.policy.jittered(max(retryAfter, LEAST_RETRY_MILLIS));
     this.policy.letDownBy(node, now);
     const excess = ++this.#failures - FAILURES_BEFORE_BACKOFF;

@@ -215,6 +215,8 @@ public final class Failover implements Itinerary {
         if (attempt != null && attempt.isOpen) {
             attempt.isOpen = false;
             isOneShort |= !attempt.wasOverdue;
+            // A node that asks for a pause is heard, so the earlier silences were other nodes' and not the link's.
+            silences = retryAfterMillis > 0 ? 0 : silences;
             attempt.untilMillis = nowMillis + policy.jittered(Math.max(retryAfterMillis, LEAST_RETRY_MILLIS));
             policy.letDownBy(node, nowMillis);
             int excess = ++failures - FAILURES_BEFORE_BACKOFF;
