@@ -6,6 +6,7 @@ import static java.lang.System.Logger.Level.WARNING;
 import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.execution.DivergenceException;
+import coop.tidewater.ledger.snapshot.BodyOutline;
 import coop.tidewater.ledger.snapshot.Donor;
 import coop.tidewater.node.Connections;
 import coop.tidewater.node.Node;
@@ -37,6 +38,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Hands each of the replica's wishes to the part whose thread carries it out.
@@ -183,9 +185,18 @@ public record RealEffects(
 
     @Override
     public void fill(Block lean, long heldHeight) {
+        fill(lean, () -> ledger.wholeBody(lean.body(), heldHeight));
+    }
+
+    @Override
+    public void fillOutline(Block outline, List<Event> events) {
+        fill(outline, () -> BodyOutline.fill(outline, events));
+    }
+
+    private void fill(Block partial, Supplier<Optional<byte[]>> filling) {
         donorThread.execute(() -> {
-            Optional<byte[]> body = ledger.wholeBody(lean.body(), heldHeight);
-            loop.post(replica -> replica.filled(lean, body));
+            Optional<byte[]> body = filling.get();
+            loop.post(replica -> replica.filled(partial, body));
         });
     }
 

@@ -187,6 +187,7 @@ final class Specimens {
                                 LEDGER.certified().certificate().orElseThrow()),
                         new Message.AskBlock(1, true),
                         answerTo(new Message.AskBlock(1, true)),
+                        Message.AskBlock.outline(1),
                         new Message.AskOffer(),
                         answerTo(new Message.AskOffer()),
                         new Message.AskAddresses(),

@@ -20,6 +20,7 @@ final class ReplayChoice {
     private long loggedRound = -1;
 
     private long lagBlocks;
+    private long behindSinceMillis = Long.MAX_VALUE;
     private boolean isLedgerBehind;
 
     ReplayChoice(Peers peers) {
@@ -30,14 +31,14 @@ final class ReplayChoice {
         loggedRound = logged.stream().mapToLong(Event::round).max().orElse(-1);
     }
 
-    void review(BlockHeader certified, long backlogMillis) {
+    /** While many nodes are down the blocks are few and long, so a small lag counts too if it lasts. */
+    void review(BlockHeader certified, long backlogMillis, long nowMillis) {
         lagBlocks = peers.honestHeight() - certified.height();
-        isLedgerBehind = (isLedgerBehind || isFarBehind() || backlogMillis > STUCK_MILLIS) && lagBlocks > FRESH_ROUNDS;
-    }
-
-    /** If so, the peers will have the block of a round that is ordered now, by the time that the ledger gets there. */
-    boolean isFarBehind() {
-        return lagBlocks > FAR_BEHIND_BLOCKS;
+        behindSinceMillis = lagBlocks > FRESH_ROUNDS ? Math.min(behindSinceMillis, nowMillis) : Long.MAX_VALUE;
+        isLedgerBehind = lagBlocks > FRESH_ROUNDS
+                && (isLedgerBehind
+                        || lagBlocks > FAR_BEHIND_BLOCKS
+                        || Math.max(backlogMillis, nowMillis - behindSinceMillis) > STUCK_MILLIS);
     }
 
     /** How many of the next blocks are likely to come from peers. */

@@ -63,6 +63,11 @@ public final class Fetcher<K> {
 
         default void asked(int peer) {}
 
+        /** How much longer than usual an answer may take, for all else that is on its way. */
+        default long queueMillis(int tries) {
+            return 0;
+        }
+
         /** Whether a peer may be asked that is not known to hold the item. */
         default boolean takeALongShot() {
             return true;
@@ -369,7 +374,7 @@ public final class Fetcher<K> {
         budget.asked(peer.id);
         send(peer, request.item);
         tried(request, peer);
-        return 2 * source.answerMillis() + policy.patienceMillis;
+        return 2 * source.answerMillis() + policy.patienceMillis + budget.queueMillis(request.tries);
     }
 
     /** To find a suspect busy is a try too, or a liar could keep an item to itself by filling its window with junk. */

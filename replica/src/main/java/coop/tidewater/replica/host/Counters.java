@@ -63,6 +63,8 @@ public final class Counters {
         CELLS_FORGED,
         HISTORY_BYTES_FETCHED,
         BLOCKS_REJECTED,
+        OUTLINES_FILLED,
+        OUTLINES_UNFILLED,
         CERTIFICATES_FETCHED,
         CERTIFICATES_FORGED,
         SNAPSHOTS_BEGUN,

@@ -9,6 +9,7 @@ import static coop.tidewater.replica.Tuning.DOWNLOAD_BYTES_UNDER_WAY;
 import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.SMOOTHING;
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static coop.tidewater.replica.Tuning.UNCHECKED_BYTES;
 
@@ -21,7 +22,9 @@ import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.peers.SendQueue.Lane;
 import coop.tidewater.replica.wire.Message;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -33,7 +36,7 @@ import java.util.function.Predicate;
  */
 public final class Downloader {
     /** What is asked for in one of the peers' lanes. */
-    private final class Line {
+    private final class Line implements Fetcher.Budget {
         final Fetcher<Message.Request> fetcher = new Fetcher<>(
                 new Fetcher.Policy(SLOW_MILLIS, 1, DOWNLOADS_PER_PEER),
                 Downloader.this::holdersOf,
@@ -45,9 +48,18 @@ public final class Downloader {
         final Slices slices;
         double usualBytes;
 
-        Line(Lane lane) {
-            slices = new Slices(lane == Lane.BLOCKS ? blockRoomBytes : UNCHECKED_BYTES, fetcher::awaits);
-            usualBytes = lane == Lane.BLOCKS ? DOWNLOAD_BYTES_UNDER_WAY / CANDIDATES : Message.Slice.MAX_BYTES;
+        Line(long roomBytes, long firstGuessBytes) {
+            slices = new Slices(roomBytes, fetcher::awaits);
+            usualBytes = (double) firstGuessBytes;
+            fetcher.keepTo(this);
+        }
+
+        /** A repeat of a long answer takes the link from the first, which is only waiting its turn there. */
+        @Override
+        public long queueMillis(int tries) {
+            double bytes = Math.min(fetcher.size() * usualBytes, DOWNLOAD_BYTES_UNDER_WAY);
+            double leastPerSecond = 2 * MIN_SPARE_SHARE * peers.link().configuredBytesPerSecond();
+            return (long) Math.min(STALL_MILLIS, tries * 1000 * bytes / (1 + leastPerSecond));
         }
 
         /** A repeat is charged too, since the first answer may still come. */
@@ -70,7 +82,12 @@ public final class Downloader {
     private final Peers peers;
     private final Clock clock;
     private final long blockRoomBytes;
-    private final Map<Lane, Line> lines = new EnumMap<>(Lane.class);
+    private final Map<Lane, Line> byLane = new EnumMap<>(Lane.class);
+
+    /** Certificates and outlines. Among the blocks they would make those seem short, and hundreds would be asked for at once. */
+    private final Line shortAnswers;
+
+    private final List<Line> lines = new ArrayList<>();
     private final TokenBucket downlink = new TokenBucket();
     private boolean isHeldBack;
     private Predicate<Peer> epochSources = _ -> true;
@@ -82,6 +99,7 @@ public final class Downloader {
         this.peers = peers;
         this.clock = clock;
         this.blockRoomBytes = blockRoomBytes;
+        this.shortAnswers = newLine(DOWNLOAD_BYTES_UNDER_WAY, Message.Slice.MAX_BYTES / SMOOTHING);
     }
 
     /** The pieces that are wanted from now on are of the snapshot at that height. After a mass restart, many peers lack it too. */
@@ -111,7 +129,19 @@ public final class Downloader {
     }
 
     private Line lineOf(Message.Request request) {
-        return lines.computeIfAbsent(SyncServer.laneOf(request), Line::new);
+        if (request instanceof Message.AskBlock block && !block.withBody()) {
+            return shortAnswers;
+        }
+        return byLane.computeIfAbsent(
+                SyncServer.laneOf(request),
+                lane -> lane == Lane.BLOCKS
+                        ? newLine(blockRoomBytes, DOWNLOAD_BYTES_UNDER_WAY / CANDIDATES)
+                        : newLine(UNCHECKED_BYTES, Message.Slice.MAX_BYTES));
+    }
+
+    private Line newLine(long roomBytes, long firstGuessBytes) {
+        lines.add(new Line(roomBytes, firstGuessBytes));
+        return lines.getLast();
     }
 
     /** Asks until it is answered or cancelled, however busy the link is. */
@@ -144,7 +174,7 @@ public final class Downloader {
     }
 
     void cancelIf(Predicate<Message.Request> isNeedless) {
-        lines.values().forEach(line -> line.fetcher.cancelIf(isNeedless));
+        lines.forEach(line -> line.fetcher.cancelIf(isNeedless));
     }
 
     /** These bytes take their part of the link. The debt is a second's worth at most. */
@@ -167,7 +197,7 @@ public final class Downloader {
     }
 
     private boolean isIdle() {
-        return lines.values().stream().allMatch(line -> line.fetcher.size() == 0);
+        return lines.stream().allMatch(line -> line.fetcher.size() == 0);
     }
 
     private double balance() {
@@ -193,7 +223,7 @@ public final class Downloader {
     }
 
     public void disconnected(int peer) {
-        for (Line line : lines.values()) {
+        for (Line line : lines) {
             line.slices.forget(peer);
             line.fetcher.disconnected(peer);
         }
@@ -203,6 +233,6 @@ public final class Downloader {
     public long tick() {
         long roomMillis = isHeldBack ? clock.nowMillis() + BURST_MILLIS : Long.MAX_VALUE;
         isHeldBack = false;
-        return lines.values().stream().mapToLong(line -> line.fetcher.tick()).reduce(roomMillis, Math::min);
+        return lines.stream().mapToLong(line -> line.fetcher.tick()).reduce(roomMillis, Math::min);
     }
 }

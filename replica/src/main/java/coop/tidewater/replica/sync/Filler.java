@@ -75,6 +75,7 @@ public final class Filler {
     private List<AskPiece> urgent = List.of();
 
     private Optional<Request> firstOfThePast = Optional.empty();
+    private boolean hasLedgerSpoken;
     private PieceTally tally = new PieceTally(0);
 
     public Filler(
@@ -94,6 +95,7 @@ public final class Filler {
     }
 
     public void lacks(Shortfall shortfall) {
+        hasLedgerSpoken = true;
         if (shortfall.isAfresh()) {
             pieces.unasked.clear();
             pieces.underWay.clear();
@@ -110,6 +112,7 @@ public final class Filler {
     }
 
     public void owes(Arrears arrears) {
+        hasLedgerSpoken = true;
         pastWanted.owes(arrears);
         reviewThePast();
     }
@@ -122,6 +125,11 @@ public final class Filler {
         early.keySet().retainAll(wanted);
         past.unasked.clear();
         wanted.stream().filter(request -> !past.underWay.contains(request)).forEach(past.unasked::add);
+    }
+
+    /** A ledger that has a state says what it lacks as soon as it has loaded that. */
+    boolean hasLedgerSpoken() {
+        return hasLedgerSpoken;
     }
 
     boolean isHoldingUpBlocks() {

@@ -2,6 +2,7 @@ package coop.tidewater.replica.sync;
 
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static coop.tidewater.replica.Tuning.UNCERTIFIED_ROUNDS;
 
@@ -9,6 +10,8 @@ import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.wire.CompactEvent;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -23,8 +26,21 @@ public final class VoteFirst {
     private final long roomBytes;
     private boolean isOn;
 
-    /** Of events, since it began. A node whose link or processor cannot do both must give up listening, and follow blocks. */
-    private long heardBytes;
+    /** By round, of the events that wait for the ledger. Those of certified rounds do not: they go with the graph's floor. */
+    private final NavigableMap<Long, Long> waitingBytes = new TreeMap<>();
+
+    /** Until it has caught up. A node whose link or processor cannot do both must give up listening, and follow blocks. */
+    private boolean isFull;
+
+    private boolean yieldsLink;
+
+    /** Counted in sweeps, since the peers last certified a block. */
+    private long stillMillis;
+
+    private long peersHeight;
+
+    /** Whether the peers have stopped while it was yielding. */
+    private boolean isNeeded;
 
     /** Counted in sweeps, since the ledger last moved. */
     private long strandedMillis;
@@ -45,7 +61,12 @@ public final class VoteFirst {
 
     /** Whether peers should push their events, however far behind the ledger is. */
     public boolean isWilling() {
-        return mayVote.getAsBoolean() && heardBytes < roomBytes;
+        return mayVote.getAsBoolean() && !isFull && (!yieldsLink || isNeeded);
+    }
+
+    /** The others have long done without this node, and their events would take two fifths of its link. */
+    public void yieldsLink(boolean toALongSnapshot) {
+        yieldsLink = toALongSnapshot;
     }
 
     public boolean isOn() {
@@ -62,7 +83,9 @@ public final class VoteFirst {
 
     /** Only for the first event of a slot, or one liar could fill the room. */
     public void heard(CompactEvent event) {
-        heardBytes += isOn ? event.sizeBytes() : 0;
+        if (isOn && event.ref().round() > certifier.certifiedRound()) {
+            waitingBytes.merge(event.ref().round(), event.sizeBytes(), Long::sum);
+        }
     }
 
     /** Each round of an epoch gives one block, so an honest peer's height tells which round is certified, unless the epoch has ended. */
@@ -81,7 +104,16 @@ public final class VoteFirst {
                 || (certifier.mayCountersign() && lagBlocks > UNCERTIFIED_ROUNDS / 2);
         boolean hasCaughtUp =
                 certifier.ledgerRound() >= certifier.certifiedRound() - 1 && !isLeftBehind && lagBlocks <= FRESH_ROUNDS;
-        heardBytes = hasCaughtUp ? 0 : heardBytes;
+        waitingBytes.headMap(certifier.ledgerRound(), true).clear();
+        isFull = !hasCaughtUp
+                && (isFull
+                        || waitingBytes.values().stream()
+                                        .mapToLong(Long::longValue)
+                                        .sum()
+                                >= roomBytes);
+        stillMillis = peers.honestHeight() > peersHeight ? 0 : stillMillis + SWEEP_MILLIS;
+        peersHeight = peers.honestHeight();
+        isNeeded = yieldsLink && (isNeeded || stillMillis >= STUCK_MILLIS);
         isOn = isWilling() && !peers.haveMovedOn() && (isLeftBehind || (isOn && !hasCaughtUp));
         if (isOn) {
             // A round that the floor passes undecided must be fetched, so a graph that is nearly keeping up is waited

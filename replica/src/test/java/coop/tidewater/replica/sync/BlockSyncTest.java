@@ -79,10 +79,41 @@ class BlockSyncTest {
         sync.sweep();
         sync.tick();
         List.copyOf(node.sent).forEach(sent -> answer(sent.peer(), (Message.AskBlock) sent.message(), BODY));
+        sync.filled(block(1, BODY), Optional.of(BODY));
+        sync.filled(block(2, BODY), Optional.of(BODY));
         sync.tick();
         certifier.tick(true);
 
         assertThat(node.called).containsSubsequence("replay", "replay").doesNotContain("apply", "halt");
+    }
+
+    @Test
+    void ofARoundThatItHoldsItAsksForTheOutlineAndForTheActionsOnlyIfThatIsOfNoUse() {
+        orderFromTheLog(1);
+        node.peers.seated().forEach(peer -> node.peers.claims(peer.id, 1, 0));
+        sync.sweep();
+        sync.tick();
+        answer(node.sent.getFirst().peer(), Message.AskBlock.outline(1), BODY);
+        sync.filled(block(1, BODY), Optional.empty());
+        sync.tick();
+
+        assertThat(node.sent)
+                .extracting(TestNode.Sent::message)
+                .containsExactly(Message.AskBlock.outline(1), Message.AskBlock.lean(1, 0));
+    }
+
+    @Test
+    void shortAnswersDoNotMakeItAskForMoreLongOnesAtOnce() {
+        node.peers.seated().forEach(peer -> node.peers.claims(peer.id, NEWEST, 0));
+        for (long height = 1; height <= 100; height++) {
+            downloader.want(new Message.AskBlock(height, false), 0);
+            answer(node.sent.getLast().peer(), new Message.AskBlock(height, false), new byte[0]);
+            node.pass(ROUND_TRIP_MILLIS);
+        }
+
+        assertThat(LongStream.rangeClosed(1, NEWEST)
+                        .takeWhile(height -> downloader.wantIfRoom(Message.AskBlock.lean(height, 0))))
+                .hasSizeLessThanOrEqualTo(Tuning.CANDIDATES);
     }
 
     @ParameterizedTest
@@ -154,7 +185,7 @@ class BlockSyncTest {
         var out = new Encoder();
         block(request.height(), body).encode(out);
         for (Message.Slice slice : Message.Slice.of(request, out.toBytes())) {
-            downloader.receive(peer, slice).ifPresent(bytes -> sync.receive(peer, request.height(), bytes));
+            downloader.receive(peer, slice).ifPresent(bytes -> sync.receive(peer, request, bytes));
         }
     }
 

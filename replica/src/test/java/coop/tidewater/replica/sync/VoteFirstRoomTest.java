@@ -11,21 +11,16 @@ import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.TestNode;
+import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.wire.CompactEvent;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The node's ledger stays at the genesis, while its peers go on. */
 class VoteFirstRoomTest {
-    private static final CompactEvent EVENT = CompactEvent.bare(Event.create(
-            Hash.ZERO,
-            EpochId.first(Hash.ZERO),
-            new Slot(1, 0, 0),
-            List.of(),
-            0,
-            Payload.EMPTY,
-            _ -> Signature.of(new byte[Signature.BYTES])));
+    private static final CompactEvent EVENT = eventOf(300);
 
     private final TestNode node = new TestNode(4);
     private final Certifier certifier = BlockSyncTest.certifierOf(node);
@@ -52,6 +47,38 @@ class VoteFirstRoomTest {
         voteFirst.sweep();
 
         assertThat(certifier.certifiedRound()).isEqualTo(certifier.ledgerRound());
+    }
+
+    @Test
+    void theEventsOfCertifiedRoundsTakeNoneOfItsRoom() {
+        peersReach(400);
+        voteFirst.heard(EVENT);
+        voteFirst.heard(EVENT);
+        peersReach(401);
+
+        assertThat(voteFirst.isWilling()).isTrue();
+    }
+
+    @Test
+    void itLeavesItsLinkToALongSnapshotUntilItsPeersStop() {
+        voteFirst.yieldsLink(true);
+        LongStream.range(100, 200).forEach(this::peersReach);
+        assertThat(voteFirst.isWilling()).isFalse();
+
+        LongStream.range(0, Tuning.STUCK_MILLIS / Tuning.SWEEP_MILLIS).forEach(_ -> voteFirst.sweep());
+        peersReach(200);
+        assertThat(voteFirst.isOn()).isTrue();
+    }
+
+    private static CompactEvent eventOf(long round) {
+        return CompactEvent.bare(Event.create(
+                Hash.ZERO,
+                EpochId.first(Hash.ZERO),
+                new Slot(1, round, 0),
+                List.of(),
+                0,
+                Payload.EMPTY,
+                _ -> Signature.of(new byte[Signature.BYTES])));
     }
 
     private void peersReach(long height) {

@@ -64,7 +64,7 @@ class DisasterTest {
     @ParameterizedTest
     @Tag("long")
     @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    @ValueSource(longs = {42000097, 42000146})
+    @ValueSource(longs = {42000097, 42000146, 42100054, 42100078, 42100114, 42300063, 42300091})
     void aCoderWaitsForTheSeatsInSimulatedTime(long seed) {
         Disaster.Result result = Disaster.run(seed, _ -> {});
 
