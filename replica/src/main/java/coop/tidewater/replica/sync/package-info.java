@@ -3,7 +3,8 @@
  *
  * <p><b>Blocks or a snapshot.</b> A node follows certified blocks from several peers at once, without checking their
  * actions' signatures again. It takes a snapshot instead when replaying would take longer, when it has no complete
- * state, or when nobody gives it the next block. With {@code history = all} it does so only in the last two cases.
+ * state, or when nobody gives it the next block. With {@code history = all} it does so only in the last two cases. Of a
+ * round that it has ordered itself it fetches only an outline, fills in the actions, and checks the body's hash as ever.
  *
  * <p><b>Gossip comes first.</b> Both ends use only the bandwidth that gossip leaves, and answers travel in slices, so
  * that none holds up an event. An answer cannot be checked until it ends, so one that loses its room counts as refused
@@ -25,7 +26,7 @@
  * <p><b>The gap that a snapshot leaves must be filled,</b> because history that is not yet released is safe only in
  * whole copies, and each return has to restore their number. Only the statement chains at the snapshot are certified,
  * so the skipped lines are written backward: a peer says where the chains stood earlier, and that is proved if the
- * lines lead from there to proved chains.
+ * lines lead from there to proved chains. One {@link Filler} fetches all that the ledger lacks.
  *
  * <p><b>Limits.</b> A block that no peer has also holds up the skipped blocks after it. If disks are replaced before
  * the last node is back, lines can be on no node although their blocks are, and nodes then stay in {@code filling in}
