@@ -91,13 +91,17 @@ final class ReturnBenchmark implements Callable<Integer> {
         int[] numbers = new int[cast.population().people()];
         long fed = 0;
         long toldSeconds = 0;
-        for (double now = 0; now < workload.seconds(); now = Math.max(now + STEP_SECONDS, clock.seconds() - 1)) {
+        for (double now = 0; now < workload.seconds(); now += STEP_SECONDS) {
             clock.sleepUntil(now);
-            int phase = workload.phaseAt(now);
+            while (fed - played.certifiedPosition() > MAX_UNCERTIFIED_ACTIONS && clock.seconds() < workload.seconds()) {
+                Thread.sleep(10);
+            }
+            // What is late is made up for only while the node is away.
+            now = isLongAway(workload, clock.seconds()) ? now : Math.max(now, clock.seconds() - 1);
+            int phase = workload.phaseAt(Math.min(now, workload.seconds() - STEP_SECONDS));
             boolean isChecked = !isLongAway(workload, now);
             var signed = new ArrayList<Item>();
-            while (signed.size() < workload.phases().get(phase).rate() * STEP_SECONDS
-                    && fed - played.certifiedPosition() < MAX_UNCERTIFIED_ACTIONS) {
+            while (signed.size() < workload.phases().get(phase).rate() * STEP_SECONDS) {
                 Intent intent = draws.get(phase).action(random);
                 int signer = intent.signer();
                 Operation operation = intent.toOperation(random.nextLong());

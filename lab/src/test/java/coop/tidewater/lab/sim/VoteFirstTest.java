@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.Message;
 import io.netty.channel.Channel;
@@ -27,6 +28,19 @@ class VoteFirstTest {
         assertThat(starved.lowestHeight()).isLessThan(seconds.get(4).highestHeight());
         assertThat(result.counts().of(Mark.BLOCKS_FETCHED))
                 .isLessThan(seconds.get(BACK_SECOND + 3).highestHeight() - starved.lowestHeight());
+    }
+
+    @Test
+    void ofTheRoundsThatItHasOrderedMeanwhileItFetchesOnlyOutlines() {
+        Result result = starved(
+                new Script(4).foundedIn(Version.FOURTH), new SimFault.Crash(RETURNER, false), STARVED_UNTIL_SECOND);
+
+        long skipped = seconds.get(BACK_SECOND + 3).highestHeight()
+                - seconds.get(STARVED_UNTIL_SECOND - 1).lowestHeight();
+        assertThat(result.counts().of(Mark.OUTLINES_FILLED)).isPositive();
+        assertThat(result.counts().of(Mark.OUTLINES_UNFILLED)).isZero();
+        assertThat(result.counts().of(Mark.BLOCKS_FETCHED) - result.counts().of(Mark.OUTLINES_FILLED))
+                .isLessThan(skipped);
     }
 
     @Test
