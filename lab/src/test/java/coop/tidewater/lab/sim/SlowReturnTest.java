@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.OptionalDouble;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The workload {@code crashes} in miniature, with ledgers that apply twice the peak, as those of 300 real nodes did when they returned. */
 @Tag("long")
@@ -19,9 +18,6 @@ class SlowReturnTest {
     private static final Scaling A_PEAK_OF_100 = new Scaling(0.0025, 0.002, 1, OptionalDouble.empty());
 
     @Test
-    @ExpectedToFail(
-            value = "bug-k-41: ledgers are still behind when the next fault comes",
-            withExceptions = AssertionError.class)
     void receiptsComeWithinFiveSecondsThroughOneFaultAfterAnother() {
         Scenario crashes = Scenario.of(Workload.read(Path.of("../workloads/crashes.json")));
         var population = new Population(crashes.workload(crashes.peakSeconds(), A_PEAK_OF_100), 10);

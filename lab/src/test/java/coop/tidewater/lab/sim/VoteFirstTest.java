@@ -33,7 +33,9 @@ class VoteFirstTest {
     @Test
     void ofTheRoundsThatItHasOrderedMeanwhileItFetchesOnlyOutlines() {
         Result result = starved(
-                new Script(4).foundedIn(Version.FOURTH), new SimFault.Crash(RETURNER, false), STARVED_UNTIL_SECOND);
+                new Script(4).foundedIn(Version.FOURTH).withLedgersThatApply(4),
+                new SimFault.Crash(RETURNER, false),
+                STARVED_UNTIL_SECOND);
 
         long skipped = seconds.get(BACK_SECOND + 3).highestHeight()
                 - seconds.get(STARVED_UNTIL_SECOND - 1).lowestHeight();

@@ -26,8 +26,10 @@ public final class VoteFirst {
     private final long roomBytes;
     private boolean isOn;
 
-    /** By round, of the events that wait for the ledger. Those of certified rounds do not: they go with the graph's floor. */
+    /** By round, of the events that wait for the ledger. Those of rounds that the graph has skipped do not: they go with its floor. */
     private final NavigableMap<Long, Long> waitingBytes = new TreeMap<>();
+
+    private long skippedRound = -1;
 
     /** Until it has caught up. A node whose link or processor cannot do both must give up listening, and follow blocks. */
     private boolean isFull;
@@ -83,7 +85,7 @@ public final class VoteFirst {
 
     /** Only for the first event of a slot, or one liar could fill the room. */
     public void heard(CompactEvent event) {
-        if (isOn && event.ref().round() > certifier.certifiedRound()) {
+        if (isOn && event.ref().round() > skippedRound) {
             waitingBytes.merge(event.ref().round(), event.sizeBytes(), Long::sum);
         }
     }
@@ -119,6 +121,7 @@ public final class VoteFirst {
             // A round that the floor passes undecided must be fetched, so a graph that is nearly keeping up is waited
             // for.
             boolean isOrdering = graph.highestRound() >= certifiedRound;
+            skippedRound = isOrdering ? skippedRound : certifiedRound;
             certifier.runAheadTo(isOrdering ? Math.min(certifiedRound, graph.decidedRound()) : certifiedRound);
         }
     }

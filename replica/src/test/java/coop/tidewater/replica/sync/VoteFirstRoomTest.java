@@ -50,7 +50,7 @@ class VoteFirstRoomTest {
     }
 
     @Test
-    void theEventsOfCertifiedRoundsTakeNoneOfItsRoom() {
+    void theEventsOfSkippedRoundsTakeNoneOfItsRoom() {
         peersReach(400);
         voteFirst.heard(EVENT);
         voteFirst.heard(EVENT);

@@ -64,12 +64,12 @@ class VouchingTest {
         var checksAll = new Vouching(
                 node.roster, Pace.standard(4), graph, tips, certifier, node.peers, node.effects, node, node.counters);
         node.peers.seated().forEach(peer -> node.peers.claims(peer.id, FAR_BEHIND_BLOCKS, 0));
-        certifier.tick();
+        certifier.tick(true);
         checksAll.admitted(eventIn(1), 0);
         assertThat(node.called).containsExactly("check");
 
         node.peers.seated().forEach(peer -> node.peers.claims(peer.id, FAR_BEHIND_BLOCKS + 1, 0));
-        certifier.tick();
+        certifier.tick(true);
         checksAll.admitted(eventIn(2), 0);
         assertThat(node.called).containsExactly("check");
         assertThat(certifier.prefersBlocks()).isTrue();

@@ -305,7 +305,10 @@ final class Computer implements Platform, Clock {
 
     @Override
     public ExecutorService pool(String name, int threads, Priority priority) {
-        return new SimulatedThread(this, () -> name.equals("applier") ? Math.max(0, ledgerHeldUntilMicros - federation.nowMicros()) : 0, name.equals(HistoryKeeper.IMPORT_THREAD));
+        return new SimulatedThread(
+                this,
+                () -> name.equals("applier") ? Math.max(0, ledgerHeldUntilMicros - federation.nowMicros()) : 0,
+                name.equals(HistoryKeeper.IMPORT_THREAD));
     }
 
     @Override

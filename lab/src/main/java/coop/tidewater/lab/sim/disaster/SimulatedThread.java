@@ -1,11 +1,11 @@
 package coop.tidewater.lab.sim.disaster;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs its tasks in order, each a moment after it could have, and now and then much later. */
@@ -42,17 +42,18 @@ final class SimulatedThread extends AbstractExecutorService {
 
     private void awaitTurn() {
         boolean stalls = computer.random().nextInt(TASKS_PER_STALL) == 0;
-        computer.later(heldMicros.getAsLong() + computer.random().nextLong(stalls ? STALL_MICROS : USUAL_DELAY_MICROS), () -> {
-            if (isClosed) {
-                return;
-            }
-            if (mayWait) {
-                running = new Coroutine(() -> computer.story().during(this::runNext));
-                running.resume();
-            } else {
-                runNext();
-            }
-        });
+        computer.later(
+                heldMicros.getAsLong() + computer.random().nextLong(stalls ? STALL_MICROS : USUAL_DELAY_MICROS), () -> {
+                    if (isClosed) {
+                        return;
+                    }
+                    if (mayWait) {
+                        running = new Coroutine(() -> computer.story().during(this::runNext));
+                        running.resume();
+                    } else {
+                        runNext();
+                    }
+                });
     }
 
     private void runNext() {
