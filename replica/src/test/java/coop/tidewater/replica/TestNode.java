@@ -1,6 +1,7 @@
 package coop.tidewater.replica;
 
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.crypto.BlsPublicKey;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -41,6 +42,8 @@ public final class TestNode implements Clock {
 
     public final List<Filling> fillings = new ArrayList<>();
 
+    public final List<Block> outlines = new ArrayList<>();
+
     /** The names of all other effects. */
     public final List<String> called = new ArrayList<>();
 
@@ -54,6 +57,7 @@ public final class TestNode implements Clock {
                 case "broadcast" -> broadcast.add((Message) arguments[1]);
                 case "note" -> notes.add((Note) arguments[0]);
                 case "keep" -> fillings.add((Filling) arguments[0]);
+                case "fillOutline" -> outlines.add((Block) arguments[0]);
                 default -> called.add(method.getName());
             });
     public final SendQueue sendQueue = new SendQueue(effects, this);

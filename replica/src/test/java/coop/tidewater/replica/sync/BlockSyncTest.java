@@ -79,8 +79,7 @@ class BlockSyncTest {
         sync.sweep();
         sync.tick();
         List.copyOf(node.sent).forEach(sent -> answer(sent.peer(), (Message.AskBlock) sent.message(), BODY));
-        sync.filled(block(1, BODY), Optional.of(BODY));
-        sync.filled(block(2, BODY), Optional.of(BODY));
+        node.outlines.forEach(outline -> sync.filled(outline, Optional.of(BODY)));
         sync.tick();
         certifier.tick(true);
 
@@ -94,7 +93,7 @@ class BlockSyncTest {
         sync.sweep();
         sync.tick();
         answer(node.sent.getFirst().peer(), Message.AskBlock.outline(1), BODY);
-        sync.filled(block(1, BODY), Optional.empty());
+        sync.filled(node.outlines.getFirst(), Optional.empty());
         sync.tick();
 
         assertThat(node.sent)
