@@ -4,7 +4,7 @@ import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.cpu.ThreadPool;
 import coop.tidewater.lab.sim.store.StandInLines;
-import coop.tidewater.replica.sync.Filling;
+import coop.tidewater.replica.host.Filling;
 import coop.tidewater.replica.wire.Message;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

@@ -19,7 +19,7 @@ import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.roster.Committee;
-import coop.tidewater.replica.sync.Filling;
+import coop.tidewater.replica.host.Filling;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;

@@ -11,7 +11,7 @@ import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.replica.Replica;
-import coop.tidewater.replica.sync.Filling;
+import coop.tidewater.replica.host.Filling;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

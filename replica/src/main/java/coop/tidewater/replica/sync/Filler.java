@@ -15,6 +15,7 @@ import coop.tidewater.replica.Effects;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.host.Filling;
 import coop.tidewater.replica.host.SignatureChecks;
 import coop.tidewater.replica.peers.Offence;
 import coop.tidewater.replica.wire.Message;

@@ -22,6 +22,7 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.certify.Certifier;
+import coop.tidewater.replica.host.Filling;
 import coop.tidewater.replica.wire.Message;
 import java.lang.reflect.Proxy;
 import java.util.BitSet;

@@ -1,4 +1,4 @@
-package coop.tidewater.replica.sync;
+package coop.tidewater.replica.host;
 
 import coop.tidewater.ledger.snapshot.Checked;
 import coop.tidewater.ledger.snapshot.Delivery;
@@ -9,7 +9,7 @@ import coop.tidewater.protocol.wire.MalformedException;
 import coop.tidewater.replica.wire.Message;
 import java.util.function.Predicate;
 
-/** A peer's answer to the {@link Filler}, with the way to check each kind. */
+/** A peer's answer with something that the ledger lacks, and the way to check each kind. */
 public final class Filling {
     private final int peer;
     private final Message.Request request;
@@ -17,14 +17,14 @@ public final class Filling {
     private final Predicate<Block> isOfThisHistory;
 
     /** @param isOfThisHistory may be asked on any thread */
-    Filling(int peer, Message.Request request, byte[] bytes, Predicate<Block> isOfThisHistory) {
+    public Filling(int peer, Message.Request request, byte[] bytes, Predicate<Block> isOfThisHistory) {
         this.peer = peer;
         this.request = request;
         this.bytes = bytes;
         this.isOfThisHistory = isOfThisHistory;
     }
 
-    int peer() {
+    public int peer() {
         return peer;
     }
 
