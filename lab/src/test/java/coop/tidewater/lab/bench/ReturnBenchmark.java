@@ -15,13 +15,13 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Item;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.concurrent.FutureTask;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,7 +29,8 @@ import picocli.CommandLine.Option;
 
 /**
  * Takes one real node through a workload's faults, and prints its log. It is {@code bench --real-nodes 1 --wan} without clients: the
- * played nodes are handed the actions, which takes a quarter of the cores. So an absence can be filled with actions faster than the peak.
+ * played nodes are handed the actions, which takes a quarter of the cores. The faults go by the actions that are fed, and an absence passes as fast
+ * as the played ledger can take them.
  */
 @Command(name = "ReturnBenchmark")
 final class ReturnBenchmark implements Callable<Integer> {
@@ -69,20 +70,19 @@ final class ReturnBenchmark implements Callable<Integer> {
             while (node.log().stream().noneMatch(line -> line.endsWith("now back"))) {
                 Thread.sleep(500);
             }
-            RunClock clock = RunClock.startingAt(Instant.now());
             try (var saboteur = new Saboteur(
                     plan, genesis, network, step -> say(step + ", at position " + played.certifiedPosition()))) {
-                var faults = new FutureTask<>(() -> saboteur.follow(Timeline.of(plan), clock));
-                Thread.ofPlatform().daemon().start(faults);
-                feed(plan.cast(), genesis.hash(), played, clock);
-                faults.get();
+                feed(plan, genesis.hash(), played, saboteur);
             }
             node.log().forEach(System.out::println);
         }
         return 0;
     }
 
-    private static void feed(Cast cast, Hash network, PlayedNodes played, RunClock clock) throws InterruptedException {
+    private static void feed(BenchPlan plan, Hash network, PlayedNodes played, Saboteur saboteur) throws Exception {
+        Cast cast = plan.cast();
+        var steps = new ArrayDeque<>(Timeline.of(plan).steps());
+        RunClock clock = clockAt(0);
         Workload workload = cast.workload();
         SplittableRandom random = workload.random("actions");
         List<Draws> draws = workload.phases().stream()
@@ -92,14 +92,17 @@ final class ReturnBenchmark implements Callable<Integer> {
         long fed = 0;
         long toldSeconds = 0;
         for (double now = 0; now < workload.seconds(); now += STEP_SECONDS) {
-            clock.sleepUntil(now);
-            while (fed - played.certifiedPosition() > MAX_UNCERTIFIED_ACTIONS && clock.seconds() < workload.seconds()) {
+            while (fed - played.certifiedPosition() > MAX_UNCERTIFIED_ACTIONS) {
                 Thread.sleep(10);
             }
-            // What is late is made up for only while the node is away.
-            now = isLongAway(workload, clock.seconds()) ? now : Math.max(now, clock.seconds() - 1);
-            int phase = workload.phaseAt(Math.min(now, workload.seconds() - STEP_SECONDS));
             boolean isChecked = !isLongAway(workload, now);
+            // What is late by over a second is not made up for.
+            clock = isChecked && clock.seconds() < now + 1 ? clock : clockAt(now);
+            clock.sleepUntil(now);
+            while (!steps.isEmpty() && steps.peek().seconds() <= now) {
+                saboteur.follow(new Timeline(plan.nodes(), List.of(steps.remove())), clockAt(now));
+            }
+            int phase = workload.phaseAt(Math.min(now, workload.seconds() - STEP_SECONDS));
             var signed = new ArrayList<Item>();
             while (signed.size() < workload.phases().get(phase).rate() * STEP_SECONDS) {
                 Intent intent = draws.get(phase).action(random);
@@ -124,9 +127,15 @@ final class ReturnBenchmark implements Callable<Integer> {
         }
     }
 
+    private static RunClock clockAt(double seconds) {
+        return new RunClock(System.nanoTime() - (long) (seconds * 1e9));
+    }
+
     private static boolean isLongAway(Workload workload, double seconds) {
         return workload.faults().stream()
-                .filter(fault -> fault.effect() instanceof Fault.Kill || fault.effect() instanceof Fault.Wipe)
+                .filter(fault -> fault.effect() instanceof Fault.Kill
+                        || fault.effect() instanceof Fault.OldDisk
+                        || fault.effect() instanceof Fault.Wipe)
                 .anyMatch(fault -> fault.atSeconds() + SIGNED_BEFORE_START_SECONDS < seconds
                         && seconds < fault.endSeconds() - SIGNED_BEFORE_START_SECONDS);
     }
