@@ -172,8 +172,8 @@ groups:
           summary: "Too few archives attest, so nodes drop nothing, and posts will be refused within hours. See 'commons archive show'."
 
       - alert: CommonsSeatIsSlow
-        expr: commons_seat_lateness_seconds > 0.25 or commons_seat_missed_ratio > 0.2
+        expr: (commons_seat_lateness_seconds > 0.25 or commons_seat_missed_ratio > 0.2) * on (instance, seat) group_left (name, contact) commons_seat_card
         for: 30m
         labels: {severity: warn}
         annotations:
-          summary: "Seat {{ $labels.seat }} signs late or not at all, and so uses up some of the network's slack. Tell its operator."
+          summary: "Seat {{ $labels.seat }} {{ $labels.name | printf `%q` }} signs late or not at all, and so uses up some of the network's slack. Tell its operator: {{ $labels.contact | printf `%q` }}."

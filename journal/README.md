@@ -389,6 +389,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [disasters](v4-disasters-of-every-version.md) Two open disasters, and disasters of every version
 - [Numbers in series](v4-numbers-in-series.md) No rescue gives an account's number out again, and the table stays dense
 - [Running time](v4-running-time.md) Polls and delays end by it, and no name changes a rule
+- [One decision, one vote](v4-one-decision-one-vote.md) Lists of changes, proxies, and why they lie outside the governance record
+- [An operator mends its own seat](v4-an-operator-mends-its-own-seat.md) New node keys without a vote, and their limits
 - [Officers and their voters](v4-officers-and-their-voters.md) Amendments are polls, ballots can be replaced, and voters can read
 - [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
 - [v4-frozen-rules](v4-frozen-rules.md) The rules of versions 2 and 3 as one frozen copy, joined to the live ledger by bytes

@@ -220,6 +220,8 @@ const WireOperation = union({
   payBatch: [17, batch],
   setPublicAddress: [18, { address: publicAddress }],
   nameProxy: [112, { holder: varint, waitSeconds: varint }],
+  rekey: [113, { ...candidate, byNodeKey: Signature, byBlockKey: BlsSignature }],
+  setCard: [114, { name: textOfUpTo(100, "a name"), contact: textOfUpTo(100, "a contact") }],
   withdrawApproval: [50, { proposal: varint }],
   move: [51, { address: text }],
   legacyAttest: [40, { held: Reach }],

@@ -1,8 +1,9 @@
 /** The seats and their operators' votes (PROTOCOL.md, "The council"). */
 import { partsOf } from "./actions.ts";
 import { supermajority } from "./blocks.ts";
+import { Key } from "./crypto.ts";
 import { type Governance, Proposal } from "./state.ts";
-import { type Decoded, list, record, varint } from "./wire.ts";
+import { type Decoded, list, optional, record, text, varint } from "./wire.ts";
 
 export const PROPOSAL_LIFE_MILLIS = 30n * 86_400_000n;
 
@@ -12,12 +13,21 @@ export const CouncilRecord = record({
   proxyVotes: list(
     record({ proposal: varint, objectors: list(varint), approvals: list(record({ seatId: varint, time: varint })) }),
   ),
+  mendings: list(
+    record({
+      seatId: varint,
+      nextKeysTime: varint,
+      nextPardonTime: varint,
+      reprieve: optional(record({ operatorKey: Key, until: varint })),
+    }),
+  ),
+  cards: list(record({ seatId: varint, name: text, contact: text })),
 });
 export type CouncilRecord = Decoded<typeof CouncilRecord>;
 
-const EMPTY: CouncilRecord = { bundles: [], proxies: [], proxyVotes: [] };
+const EMPTY: CouncilRecord = { bundles: [], proxies: [], proxyVotes: [], mendings: [], cards: [] };
 
-/** The governance, with all proposals by ascending number. The record's times are running times, so far behind by `stalled`. */
+/** The governance, with all proposals by ascending number. The proxies' times are running times, so far behind by `stalled`. */
 export type Council = Governance & Omit<CouncilRecord, "bundles"> & { readonly stalled: bigint };
 
 /** Before version 4 there is only the governance. */

@@ -113,6 +113,8 @@ export type Verdict =
   | (typeof POLL_AND_RECORD_VERDICTS)[number]
   | "approved"
   | "another steward"
+  | "needs a vote"
+  | "too soon"
   | "over ceiling";
 
 /** Each family of verdicts has a range of codes to itself. */
@@ -122,6 +124,8 @@ VERDICTS[70] = "approved";
 VERDICTS[79] = "another steward";
 for (const [index, verdict] of CLAIM_VERDICTS.entries()) VERDICTS[100 + index] = verdict;
 VERDICTS[120] = "over ceiling";
+VERDICTS[121] = "needs a vote";
+VERDICTS[122] = "too soon";
 for (const [index, verdict] of POLL_AND_RECORD_VERDICTS.entries()) VERDICTS[83 + index] = verdict;
 for (const [index, verdict] of PRIVACY_VERDICTS.entries()) VERDICTS[80 + index] = verdict;
 

@@ -128,6 +128,9 @@ const operation = (r) =>
     16: () => ({ kind: 'setFrozen', account: r.varint(), frozen: r.flag() }),
     40: () => ({ kind: 'attest', ...reach(r) }),
     41: () => ({ kind: 'attest', epoch: { number: r.varint(), hash: r.hex() }, ...reach(r) }),
+    112: () => ({ kind: 'nameProxy', holder: r.varint(), waitSeconds: r.varint() }),
+    113: () => ({ kind: 'rekey', ...candidate(r), byNodeKey: r.hex(64), byBlockKey: r.hex(48) }),
+    114: () => ({ kind: 'setCard', name: r.text(), contact: r.text() }),
     50: () => ({ kind: 'withdrawApproval', proposal: r.varint() }),
     51: () => ({ kind: 'move', address: r.text() }),
     17: () => ({

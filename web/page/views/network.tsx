@@ -1,10 +1,11 @@
 import { useSignal } from "@preact/signals";
-import { type Council, equal, type Governance, type Reading, supermajority } from "../../src/index.ts";
+import { type Council, equal, type Reading, supermajority } from "../../src/index.ts";
 import type { Connection } from "../connection.ts";
 import { Card, useEvery, useNow, useWatched } from "../parts.tsx";
 import { counted, figure, hostOf, span, when } from "../words.ts";
 import { drawable, Graph, type GraphJson, type SeatJson } from "./graph.tsx";
 import { Proposals, readCouncil } from "./proposals.tsx";
+import { SeatName } from "./seat-name.tsx";
 
 const REFRESH_MILLIS = 1_000;
 /** This view is watched without being touched. */
@@ -84,9 +85,9 @@ export function Network({ connection }: { connection: Connection }) {
         </button>
       </Card>
       <Card title="Nodes">
-        <Seats graph={newest.graph} isOld={isOld} onChoose={show} />
-        <SlowSeats connection={connection} />
-        <Convictions governance={governance} />
+        <Seats council={governance} graph={newest.graph} isOld={isOld} onChoose={show} />
+        <SlowSeats council={governance} connection={connection} />
+        <Convictions council={governance} />
         <small>
           The rate, the count of actions and the suspensions are checked. The rest is only how the node at{" "}
           {hostOf(newest.node)} sees it.
@@ -123,7 +124,17 @@ function Figures({ oldest, newest, isOld }: { oldest: Sample; newest: Sample; is
   );
 }
 
-function Seats({ graph, isOld, onChoose }: { graph: GraphJson; isOld: boolean; onChoose: (id: number) => void }) {
+function Seats({
+  council,
+  graph,
+  isOld,
+  onChoose,
+}: {
+  council: Council;
+  graph: GraphJson;
+  isOld: boolean;
+  onChoose: (id: number) => void;
+}) {
   const standing = (seat: SeatJson) => {
     const behind = roundsBehind(graph, seat);
     if (keepsUp(graph, seat)) return { tone: "good", words: isOld ? "kept up" : "keeps up" };
@@ -143,7 +154,7 @@ function Seats({ graph, isOld, onChoose }: { graph: GraphJson; isOld: boolean; o
             title="Show it in the graph"
             onClick={() => onChoose(seat.id)}
           >
-            Node {seat.id} <small>{standing(seat).words}</small>
+            Node <SeatName council={council} id={seat.id} /> <small>{standing(seat).words}</small>
           </button>
         </li>
       ))}
@@ -151,7 +162,7 @@ function Seats({ graph, isOld, onChoose }: { graph: GraphJson; isOld: boolean; o
   );
 }
 
-function SlowSeats({ connection: { client, once } }: { connection: Connection }) {
+function SlowSeats({ council, connection: { client, once } }: { council: Council; connection: Connection }) {
   const look = () =>
     client.nodes.run(async (link, attempt) => {
       const { seats } = await link.json<{ seats: { id: number; slow: boolean }[] }>("/v1/seats", attempt);
@@ -166,18 +177,18 @@ function SlowSeats({ connection: { client, once } }: { connection: Connection })
   return (
     <p class="waiting">
       Late or missing signatures, as {hostOf(slow.node)} saw them at {when(slow.time)}:{" "}
-      {slow.ids
-        .slice(0, MAX_SLOW_SEATS)
-        .map((id) => `node ${id}`)
-        .join(", ")}
+      {slow.ids.slice(0, MAX_SLOW_SEATS).map((id, place) => (
+        <span key={id}>
+          {place > 0 && ", "}node <SeatName council={council} id={id} withContact />
+        </span>
+      ))}
       {slow.ids.length > MAX_SLOW_SEATS && ` and ${slow.ids.length - MAX_SLOW_SEATS} more`}.
     </p>
   );
 }
 
-/** A new budget is shown beside the one that it would replace, once that has been read. */
-
-function Convictions({ governance: { convictions, roster } }: { governance: Governance }) {
+function Convictions({ council }: { council: Council }) {
+  const { convictions, roster } = council;
   if (convictions.length === 0) return <p>No node has been suspended.</p>;
   return (
     <ul>
@@ -190,7 +201,7 @@ function Convictions({ governance: { convictions, roster } }: { governance: Gove
             : "is back under a new key";
         return (
           <li key={`${seatId} ${time}`} class="bad">
-            Node {String(seatId)} was proved to lie on {when(time)}, and {since}.
+            Node <SeatName council={council} id={seatId} /> was proved to lie on {when(time)}, and {since}.
           </li>
         );
       })}

@@ -167,6 +167,43 @@ class OperatorsTest {
         assertThat(succeeds("coop3", "roster show")).doesNotContain("Proposal", "to co-op 1");
     }
 
+    @Test
+    void aLostMachineReturnsWithNoVote() throws Exception {
+        found();
+        stop(3);
+        Folders.delete(nodeOf(3).path());
+        describe(3, " --new-node-key");
+        assertThat(terminal.fails("coop3", "roster rekey @coop3/descriptor" + AS_OPERATOR))
+                .contains("is not a file of new keys");
+
+        succeeds("coop3", "roster rekey @coop3/new-keys" + AS_OPERATOR);
+
+        succeeds("coop3", "coop configure @coop0/founded --newcomer --network " + network + " --api " + api(3));
+        start(3);
+        // With one of the four stopped, the new keys must sign.
+        stop(0);
+        succeeds("coop3", "key new steward");
+        succeeds("coop3", "roster appoint-steward steward" + AS_OPERATOR);
+        assertThat(terminal.fails("coop3", "roster rekey @coop3/new-keys" + AS_OPERATOR))
+                .contains("have their seat already");
+    }
+
+    @Test
+    void aSeatsCardIsShownAsTextBesideItsNumber() throws Exception {
+        found();
+        succeeds("coop3", "roster card Mill\"}%s\\ tel.12" + AS_OPERATOR);
+        succeeds("coop3", "roster budget 3 --weight 7" + AS_OPERATOR);
+        String named = "3 \"Mill'}%s\\\"";
+
+        assertThat(succeeds("coop3", "status"))
+                .contains("node " + named + " is serving", "by co-op " + named, "give co-op " + named);
+        assertThat(metricsOf(3))
+                .contains("commons_seat_card{contact=\"tel.12\",name=\"Mill\\\"}%s\\\\\",seat=\"3\"} 1.0");
+        stop(3);
+        assertThat(terminal.run("coop0", "doctor " + nodeOf(0).configFile()).output())
+                .contains("of seat " + named + " (contact \"tel.12\")");
+    }
+
     private String metricsOf(int id) throws IOException {
         try (var answer = URI.create("http://" + api(id) + "/metrics").toURL().openStream()) {
             return new String(answer.readAllBytes(), StandardCharsets.UTF_8);

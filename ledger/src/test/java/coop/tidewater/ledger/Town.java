@@ -329,6 +329,10 @@ final class Town {
 
     /** An event of a founding node. */
     Event event(Committee committee, int seat, long round, Item... items) {
+        return event(committee, seat, key("node" + seat), round, items);
+    }
+
+    Event event(Committee committee, int seat, SigningKey nodeKey, long round, Item... items) {
         var slot = new Slot(committee.roster().creatorOf(seat), round, 0);
         return Event.create(
                 genesis.hash(),
@@ -337,7 +341,7 @@ final class Town {
                 List.of(),
                 timeMillis,
                 Payload.of(List.of(items)),
-                hash -> key("node" + seat).sign(hash.bytes()));
+                hash -> nodeKey.sign(hash.bytes()));
     }
 
     Applied apply(Ledger ledger, List<CheckedEvent> events) {

@@ -33,7 +33,6 @@ import coop.tidewater.node.signatures.GoodActions;
 import coop.tidewater.node.signatures.KeySigner;
 import coop.tidewater.node.signatures.SignaturePool;
 import coop.tidewater.node.signatures.SpotChecker;
-import coop.tidewater.node.startup.FormerKeyWatch;
 import coop.tidewater.node.startup.LedgerOpening;
 import coop.tidewater.node.startup.Recovery;
 import coop.tidewater.node.startup.Stopwatch;
@@ -242,7 +241,6 @@ public final class Node implements AutoCloseable {
                 signatures,
                 applier,
                 notary,
-                FormerKeyWatch.over(config.keyFile(), keys, notary, threads),
                 loop,
                 versions,
                 stopwatch,

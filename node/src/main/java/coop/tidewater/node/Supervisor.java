@@ -108,10 +108,7 @@ public final class Supervisor implements AutoCloseable {
                 }
             }
             case RESTARTING, FAILED ->
-                node().failure().ifPresentOrElse(failure -> judge(failure, free), () -> {
-                    keys.halted();
-                    node().stayHalted();
-                });
+                node().failure().ifPresentOrElse(failure -> judge(failure, free), () -> node().stayHalted());
             case AWAITING_DISK -> {
                 if (free >= 2 * RESERVE_BYTES && retries.isDue(platform.clock().nowMillis()) && canMakeFiles()) {
                     restartAfter(_ -> "the disk takes writes again");

@@ -4,16 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
-import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.node.config.NodeKeys;
 import coop.tidewater.node.config.RetiredKeys;
 import coop.tidewater.node.startup.KeyChoice;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -27,7 +23,7 @@ class KeyChoiceTest {
     private final Path retired;
     private final Roster beforeTheVote;
     private final Roster afterIt;
-    private final KeyChoice choice;
+    private KeyChoice choice;
     private long nowMillis;
 
     KeyChoiceTest(@TempDir Path folder) throws IOException {
@@ -37,7 +33,7 @@ class KeyChoiceTest {
             beforeTheVote = config.readGenesis().roster();
             present = config.keyFile();
         }
-        retired = new RetiredKeys(present).retire(true);
+        retired = new RetiredKeys(present).retire();
         NodeKeys next = NodeKeys.generate();
         next.write(present);
         var seats = new ArrayList<>(beforeTheVote.seats());
@@ -77,7 +73,7 @@ class KeyChoiceTest {
     @Test
     void itTakesTheKeysThatWereVotedInThoughStillNewerOnesWereMade() throws IOException {
         runHereOnTheOldKeys();
-        Path proposed = new RetiredKeys(present).retire(true);
+        Path proposed = new RetiredKeys(present).retire();
         NodeKeys.generate().write(present);
 
         assertThat(nextKeys(afterIt, 0)).isEqualTo(proposed);
@@ -96,67 +92,29 @@ class KeyChoiceTest {
     @Test
     void oneThatStaysCutOffTriesEveryKeyThatMayHaveBeenVotedIn() throws IOException {
         runHereOnTheOldKeys();
-        Path proposed = new RetiredKeys(present).retire(true);
+        Path proposed = new RetiredKeys(present).retire();
         NodeKeys.generate().write(present);
 
         assertThat(Stream.generate(() -> nextKeys(beforeTheVote, 0)).limit(4))
                 .containsExactly(retired, present, retired, proposed);
     }
 
+    /** Its folder may be a copy, or a spare may have had them since, and be silent for the moment. */
     @Test
-    void norThoseOfAFolderThatWasCopied() throws IOException {
+    void norAfterAStartThoseOnWhichItRanBefore() {
         runHereOnTheOldKeys();
-        Files.copy(Files.move(retired, retired.resolveSibling("original")), retired);
 
-        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
-    }
-
-    /** A spare may have had them since, and be silent for the moment. */
-    @Test
-    void norThoseThatWereRetiredWhileItWasStopped() throws IOException {
-        Files.move(retired, present, StandardCopyOption.REPLACE_EXISTING);
-        assertThat(nextKeys(beforeTheVote, 3)).isEqualTo(present);
-
-        new RetiredKeys(present).retire(new NodeFolder(present.getParent()).isRunning());
-        NodeKeys.generate().write(present);
+        choice = new KeyChoice(choice.config());
 
         assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
     }
 
     @Test
     @ExpectedToFail(value = "operate3-3: it cannot know that there is no spare", withExceptions = AssertionError.class)
-    void itGoesOnWithKeysThatWereRetiredWhileItWasStoppedIfThereIsNoSpare() throws IOException {
-        runHereOnTheOldKeys();
-        Files.move(retired, present, StandardCopyOption.REPLACE_EXISTING);
-
-        new RetiredKeys(present).retire(false);
-        NodeKeys.generate().write(present);
-
-        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(retired);
-    }
-
-    @Test
-    @ExpectedToFail(value = "attack5-1: nothing tells it of a silent spare", withExceptions = AssertionError.class)
-    void norThoseThatASilentSpareHasTakenSince(@TempDir Path spare) throws IOException {
+    void afterAStartItGoesOnWithRetiredKeysIfThereIsNoSpare() {
         runHereOnTheOldKeys();
 
-        new RetiredKeys(Files.copy(retired, spare.resolve("node.key"))).noteRunningHere(NodeKeys.read(retired));
-
-        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
-    }
-
-    @Test
-    void norThoseOnWhichItHasHalted() {
-        runHereOnTheOldKeys();
-        choice.halted();
-
-        assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(present);
-    }
-
-    @Test
-    void butOtherPermissionsMakeNoCopyOfThem() throws IOException {
-        runHereOnTheOldKeys();
-        Files.setPosixFilePermissions(retired, PosixFilePermissions.fromString("r--------"));
+        choice = new KeyChoice(choice.config());
 
         assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(retired);
     }
@@ -165,7 +123,7 @@ class KeyChoiceTest {
     @Test
     void oneWhoseRosterSeatsNoneOfItsKeysTriesThemAll() throws IOException {
         runHereOnTheOldKeys();
-        Path proposed = new RetiredKeys(present).retire(true);
+        Path proposed = new RetiredKeys(present).retire();
         NodeKeys.generate().write(present);
         var founders = new Roster(0, beforeTheVote.seats().subList(1, 4));
 

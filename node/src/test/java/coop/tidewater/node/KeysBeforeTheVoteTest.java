@@ -37,11 +37,15 @@ class KeysBeforeTheVoteTest {
     }
 
     @Test
-    void nodesThatRestartBeforeTheVoteOnTheirNewKeysGoOnWithTheOld() throws Exception {
+    void nodesThatRestartBeforeTheVoteOnTheirNewKeysGoOnWithTheOldIfThoseAreNamed() throws Exception {
         network.start(0, 1, 2);
         payThrough(1);
-        makeNewKeysBeside(1);
-        makeNewKeysBeside(2);
+        for (int id : new int[] {1, 2}) {
+            Path retired = makeNewKeysBeside(id);
+            Path config = network.node(id).configFile();
+            Files.writeString(
+                    config, Files.readString(config).replaceAll("(?m)^keys *=.*", "keys = " + retired.getFileName()));
+        }
         network.kill(1, 2);
 
         network.start(1, 2);
@@ -51,7 +55,7 @@ class KeysBeforeTheVoteTest {
 
     /** Its data disk has died. Its own first run plays the spare machine that has signed since. */
     @Test
-    void aNodeGivesUpOldKeysThatHaveMovedOnAndWaitsWithTheNew() throws Exception {
+    void aNodeLeavesOldKeysThatHaveMovedOnAndWaitsWithTheNew() throws Exception {
         Path signed = network.node(1).lastSigned().file();
         byte[] beforeTheSpare = Files.readAllBytes(signed);
         network.start(0, 1, 2);
@@ -63,19 +67,16 @@ class KeysBeforeTheVoteTest {
 
         network.start(1);
         await(() -> !Arrays.equals(Files.readAllBytes(signed), beforeTheSpare)
-                || network.outputOf(1).matches("(?s).*on another machine.*node.key are not those of seat 1.*"));
+                || network.outputOf(1).matches("(?s).*node.key are not those of seat 1.*"));
 
         assertThat(signed).hasBinaryContent(beforeTheSpare);
-        assertThat(new RetiredKeys(network.node(1).keyFile()).usable())
-                .containsExactly(network.node(1).keyFile());
     }
 
-    private void makeNewKeysBeside(int id) throws Exception {
+    private Path makeNewKeysBeside(int id) throws Exception {
         NodeFolder node = network.node(id);
-        Path note = node.path().resolve("ran-here");
-        await(() -> Files.exists(note) && Files.size(note) > 0);
-        new RetiredKeys(node.keyFile()).retire(node.isRunning());
+        Path retired = new RetiredKeys(node.keyFile()).retire();
         NodeKeys.generate().write(node.keyFile());
+        return retired;
     }
 
     private void payThrough(int id) {

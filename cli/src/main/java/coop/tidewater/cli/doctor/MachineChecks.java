@@ -52,18 +52,20 @@ public record MachineChecks(NodeConfig config) {
         String seat = "seat " + config.id() + " in epoch " + roster.epoch();
         int creator = roster.creatorOf(config.id());
         if (creator < 0) {
-            return Finding.warn("there is no " + seat + "; no peer will answer until it is admitted");
+            return Finding.warn(
+                    "there is no " + seat
+                            + "; no peer will answer until it is admitted or, after a double signature, given new keys by 'commons roster rekey'");
         }
         if (keys.holds(roster.seat(creator))) {
             return Finding.ok("they hold " + seat);
         }
         Optional<Path> former = new RetiredKeys(config.keyFile()).seatedIn(roster);
         if (former.isPresent()) {
-            return Finding.warn("they await the vote on 'commons roster replace', and "
+            return Finding.warn("they await 'commons roster rekey' or the vote on 'roster replace', and "
                     + former.get().getFileName() + " holds " + seat + " until then. Keep both files");
         }
         String text = "they are not those of " + seat + ", so no peer will answer. Put the seated "
-                + config.keyFile().getFileName() + " back, or have 'commons roster replace' approved";
+                + config.keyFile().getFileName() + " back, or seat new ones with 'commons roster rekey'";
         return isCurrent ? Finding.fail(text) : Finding.warn(text);
     }
 

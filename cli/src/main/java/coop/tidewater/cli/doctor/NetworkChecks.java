@@ -2,6 +2,8 @@ package coop.tidewater.cli.doctor;
 
 import coop.tidewater.cli.user.NodeProbe;
 import coop.tidewater.cli.user.OwnNode;
+import coop.tidewater.cli.user.SeatNames;
+import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
@@ -36,7 +38,11 @@ import java.util.stream.Stream;
  * @param statuses of the nodes that answered
  */
 public record NetworkChecks(
-        NodeConfig config, Genesis genesis, Optional<Reading<Governance>> newest, List<NodeStatus> statuses) {
+        NodeConfig config,
+        Genesis genesis,
+        Optional<Reading<Governance>> newest,
+        List<NodeStatus> statuses,
+        SeatNames names) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration FOR_A_FIRST_ANSWER = Duration.ofSeconds(15);
 
@@ -61,7 +67,8 @@ public record NetworkChecks(
                     .thenApply(Optional::of)
                     .exceptionally(_ -> Optional.empty())
                     .join();
-            return new NetworkChecks(config, genesis, newest, statuses);
+            SeatNames names = newest.isEmpty() ? SeatNames.UNKNOWN : SeatNames.askedOf(client);
+            return new NetworkChecks(config, genesis, newest, statuses, names);
         }
     }
 
@@ -179,6 +186,7 @@ public record NetworkChecks(
         if (!silent.isEmpty()) {
             text += silent.stream()
                     .limit(MAX_NAMED_PEERS)
+                    .map(address -> Words.harmless(address) + ownerOf(address))
                     .collect(Collectors.joining(", ", "; not ", silent.size() > MAX_NAMED_PEERS ? ", ..." : ""));
         }
         Optional<NodeStatus> asked = statuses.stream()
@@ -192,7 +200,10 @@ public record NetworkChecks(
         }
         NodeStatus node = asked.get();
         text += "; %s is linked to %d, and counts %d that can sign"
-                .formatted(node.id() == config.id() ? "this node" : "node " + node.id(), node.peers(), node.signers());
+                .formatted(
+                        node.id() == config.id() ? "this node" : "node " + names.of(node.id()),
+                        node.peers(),
+                        node.signers());
         int spare = node.signers() - roster.supermajority();
         if (spare < 0) {
             return Finding.fail(text + ". That is too few to order anything");
@@ -201,12 +212,24 @@ public record NetworkChecks(
         return spare > 0 && silent.isEmpty() ? Finding.ok(text) : Finding.warn(text);
     }
 
+    private String ownerOf(String address) {
+        return roster().seats().stream()
+                .filter(seat -> dialled(seat).equals(address))
+                .map(seat -> " of seat " + names.withContact(seat.id()))
+                .findFirst()
+                .orElse("");
+    }
+
+    private String dialled(Seat seat) {
+        return config.detours().containsKey(seat.id())
+                ? config.detours().get(seat.id()).toString()
+                : addressOf(seat);
+    }
+
     private List<String> peersAddresses() {
         return roster().seats().stream()
                 .filter(seat -> seat.id() != config.id())
-                .map(seat -> config.detours().containsKey(seat.id())
-                        ? config.detours().get(seat.id()).toString()
-                        : addressOf(seat))
+                .map(this::dialled)
                 .filter(address -> !address.equals(Seat.NO_ADDRESS))
                 .toList();
     }
@@ -217,7 +240,7 @@ public record NetworkChecks(
 
     public Finding seats() throws IOException {
         return statuses.stream().anyMatch(node -> node.id() == config.id())
-                ? SlowSeats.seenBy(OwnNode.endpoint(config), TIMEOUT)
+                ? SlowSeats.seenBy(OwnNode.endpoint(config), TIMEOUT, names)
                 : Finding.ok("only a node that answers can tell who is slow");
     }
 

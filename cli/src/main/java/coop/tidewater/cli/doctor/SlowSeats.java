@@ -1,5 +1,6 @@
 package coop.tidewater.cli.doctor;
 
+import coop.tidewater.cli.user.SeatNames;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.transport.HttpGet;
 import java.io.IOException;
@@ -16,14 +17,14 @@ final class SlowSeats {
 
     private SlowSeats() {}
 
-    static Finding seenBy(Endpoint node, Duration timeout) throws IOException {
+    static Finding seenBy(Endpoint node, Duration timeout, SeatNames names) throws IOException {
         JsonNode seats = JsonMapper.shared()
                 .readTree(HttpGet.from(node, "/v1/seats", MAX_ANSWER_BYTES, timeout)
                         .orElse(new byte[0]))
                 .path("seats");
         List<String> slow = seats.valueStream()
                 .filter(seat -> seat.path("slow").asBoolean())
-                .map(SlowSeats::describe)
+                .map(seat -> describe(seat, names))
                 .toList();
         if (slow.isEmpty()) {
             return Finding.ok(seats.isEmpty() ? "none has been timed yet" : "all " + seats.size() + " sign in time");
@@ -33,9 +34,9 @@ final class SlowSeats {
                 slow.stream().limit(MAX_NAMED).collect(Collectors.joining("; ", "", more + ". Tell their operators")));
     }
 
-    private static String describe(JsonNode seat) {
+    private static String describe(JsonNode seat, SeatNames names) {
         long missedPercent = Math.round(100 * seat.path("missed").asDouble());
-        String who = "seat " + seat.path("id").asInt();
+        String who = "seat " + names.withContact(seat.path("id").asInt());
         return missedPercent == 100
                 ? who + " does not sign"
                 : "%s is %d ms late, and misses %d%% of the blocks"

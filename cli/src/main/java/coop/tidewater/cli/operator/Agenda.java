@@ -1,5 +1,6 @@
 package coop.tidewater.cli.operator;
 
+import coop.tidewater.cli.user.SeatNames;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.protocol.proof.Query;
@@ -34,13 +35,18 @@ record Agenda(Session session, CouncilState council) {
         return council.isCarried(proposal, nowMillis());
     }
 
+    private SeatNames names() {
+        return new SeatNames(council.details());
+    }
+
     private long nowMillis() {
         return session.client().clock().newestBlockMillis();
     }
 
     List<String> describe(Proposal proposal) {
         List<Change> parts = proposal.change().parts();
-        String heading = "Proposal %d, by co-op %d, is to ".formatted(proposal.number(), proposal.proposer());
+        String heading =
+                "Proposal %d, by co-op %s, is to ".formatted(proposal.number(), names().of(proposal.proposer()));
         var lines = new ArrayList<String>();
         if (parts.size() > 1) {
             lines.add(heading + "make these " + parts.size() + " changes, all or none:");
@@ -48,10 +54,15 @@ record Agenda(Session session, CouncilState council) {
         int size = council.roster().size();
         for (int index = 0; index < parts.size(); index++) {
             Change part = parts.get(index);
-            String words = Words.of(part, session.unit()) + ".";
+            String words = Words.of(part, session.unit(), names()) + ".";
             lines.add(parts.size() > 1 ? "  " + (index + 1) + ". " + words : heading + words);
             lines.add((parts.size() > 1 ? "     " : "  ") + effectOf(part, size));
-            size += part instanceof Change.Admit ? 1 : part instanceof Change.Remove ? -1 : 0;
+            size += part instanceof Change.Admit
+                    ? 1
+                    : part instanceof Change.Remove(int seat)
+                                    && council.roster().creatorOf(seat) >= 0
+                            ? -1
+                            : 0;
         }
         if (!proposal.change().reason().isEmpty()) {
             lines.add(
@@ -71,21 +82,21 @@ record Agenda(Session session, CouncilState council) {
                         .formatted(
                                 council.votesFor(proposal, nowMillis()),
                                 proposal.approvalsNeeded(council.roster(), nowMillis()),
-                                proposal.approvers())
+                                names().of(proposal.approvers()))
                 + (due.isEmpty() ? ". " : ", and by proxy from " + seatsOf(due) + ". ")
                 + (coming.isEmpty()
                         ? ""
                         : "Unless they object, " + seatsOf(coming) + " follow by proxy, the first at "
                                 + Words.time(coming.getFirst().dueMillis()) + " and the last at "
                                 + Words.time(coming.getLast().dueMillis()) + ". ")
-                + (objectors.isEmpty() ? "" : "Against it: " + objectors + ". ")
+                + (objectors.isEmpty() ? "" : "Against it: " + names().of(objectors) + ". ")
                 + (isCarried(proposal)
                         ? "Any operator can carry it out: commons roster enact " + proposal.number()
                         : "It lapses at " + Words.time(proposal.timeMillis() + Proposal.LIFETIME_MILLIS) + ".");
     }
 
-    private static List<Integer> seatsOf(List<CouncilState.ByProxy> votes) {
-        return votes.stream().map(CouncilState.ByProxy::seat).toList();
+    private String seatsOf(List<CouncilState.ByProxy> votes) {
+        return names().of(votes.stream().map(CouncilState.ByProxy::seat).toList());
     }
 
     /** @param size of the roster, after the proposal's earlier changes */
@@ -94,7 +105,10 @@ record Agenda(Session session, CouncilState council) {
         return switch (change) {
             case Change.Admit(Candidate candidate) ->
                 resizing(size, size + 1) + inheriting(candidate.seat().id());
-            case Change.Remove _ -> resizing(size, size - 1);
+            case Change.Remove(int seat) ->
+                roster.creatorOf(seat) < 0
+                        ? "It has no seat now, and could not come back without a vote."
+                        : resizing(size, size - 1);
             case Change.Replace(Candidate candidate) -> replacing(candidate.seat());
             case Change.Issue issue ->
                 "There are " + session.unit().format(council.governance().supply())
@@ -124,7 +138,8 @@ record Agenda(Session session, CouncilState council) {
 
     private String inheriting(int id) {
         return session.read(new Query.OfCoop(id)).value().isPresent()
-                ? " CO-OP " + id + " EXISTS ALREADY: its members and its budget would be this operator's co-op's."
+                ? " CO-OP " + names().of(id)
+                        + " EXISTS ALREADY: its members and its budget would be this operator's co-op's."
                 : "";
     }
 
@@ -134,7 +149,7 @@ record Agenda(Session session, CouncilState council) {
             return "That node has no seat now.";
         }
         Seat old = council.roster().seat(creator);
-        return "It replaces " + Words.of(old) + ". "
+        return "It replaces " + Words.of(old, names().withContact(old.id())) + ". "
                 + keysOf(seat, old)
                 + (old.operatorKey().equals(seat.operatorKey())
                         ? ", and the vote stays with the same key."

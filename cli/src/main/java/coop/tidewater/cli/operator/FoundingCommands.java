@@ -22,6 +22,7 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Candidate;
+import coop.tidewater.protocol.state.NewNodeKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,7 +95,7 @@ public final class FoundingCommands {
             @Option(
                             names = "--new-node-key",
                             description =
-                                    "Have the others approve a new node key. One that is in use is kept until then, and the node destroys it afterwards.")
+                                    "Make a new node key, for 'roster rekey'. One that is in use is kept until then, and the node destroys it afterwards.")
                     boolean newNodeKey)
             throws IOException {
         require(id >= 0 && id <= Seat.MAX_ID, "--id is from 0 to " + Seat.MAX_ID);
@@ -132,18 +133,18 @@ public final class FoundingCommands {
                     StandardOpenOption.CREATE_NEW);
         }
         home.say(file + " describes " + Words.of(seat) + ". Hand over that file, and no other.");
+        Path signed = wallet.path().resolve(RekeyCommand.FILE);
+        if (newNodeKey || Files.exists(signed)) {
+            HexFile.write(signed, Words.of(seat), NewNodeKeys.sign(seat, keys.nodeKey(), keys.blockKey())::encode);
+            home.say("Your own operator seats these keys with: commons roster rekey " + signed + " --as operator");
+        }
     }
 
     private static void retireKeys(Home home, NodeFolder node) throws IOException {
-        var keys = new RetiredKeys(node.keyFile());
-        Path retired = keys.retire(node.isRunning());
+        Path retired = new RetiredKeys(node.keyFile()).retire();
         home.say("The old node key waits in " + retired + ". The node destroys it once the new one has its seat.");
-        if (!keys.usable().contains(retired)) {
-            home.say(
-                    "A node that starts in this folder now waits for the vote. If it must vote before, and runs nowhere else,"
-                            + " name that file as 'keys' in node.conf until then. If it runs elsewhere, take the new key"
-                            + " and its *.signed file there after the vote, and delete the old key in both places.");
-        }
+        home.say(
+                "A running node keeps to it until then. One that starts meanwhile waits, unless 'keys' in node.conf names that file.");
     }
 
     @Command(

@@ -1,6 +1,7 @@
 package coop.tidewater.cli.operator;
 
 import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.SeatNames;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
@@ -23,7 +24,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Who uses what, from proved reads, as lines of text. */
-record QuotaReport(Session session, Home home) {
+record QuotaReport(Session session, Home home, SeatNames names) {
     private static final int READS_AT_ONCE = 128;
 
     /** The co-ops that are nearest to a limit come first. */
@@ -42,7 +43,7 @@ record QuotaReport(Session session, Home home) {
         coops.entrySet().stream()
                 .sorted(Comparator.comparingLong(entry -> -highestPercent(entry.getValue())))
                 .limit(maxCount)
-                .forEach(entry -> lines.add("  co-op " + entry.getKey() + ": " + describe(entry.getValue())));
+                .forEach(entry -> lines.add("  co-op " + names.of(entry.getKey()) + ": " + describe(entry.getValue())));
         return lines;
     }
 
@@ -50,7 +51,8 @@ record QuotaReport(Session session, Home home) {
         Coop coop = session.find(new Query.OfCoop(id), "co-op " + id);
         tell(Map.of(id, coop));
         return List.of(
-                "Co-op " + id + " has " + Words.of(coop.budget()) + " (proved at " + session.asOf() + ").",
+                "Co-op " + names.withContact(id) + " has " + Words.of(coop.budget()) + " (proved at " + session.asOf()
+                        + ").",
                 "  It backs " + session.unit().format(coop.backing().backed()) + " of credit, of a ceiling of "
                         + session.unit().format(coop.backing().ceiling()) + ".",
                 "  It uses " + describe(coop));
@@ -62,7 +64,7 @@ record QuotaReport(Session session, Home home) {
         home.tell(json -> json.set("account", Json.ofRecord(account, nowMillis())));
         tell(Map.of(account.coop(), coop));
         Usage usage = account.usage().at(nowMillis(), coop.budget()::ofAccount);
-        return List.of("Account " + AccountName.of(number) + ", of co-op " + account.coop() + ", uses "
+        return List.of("Account " + AccountName.of(number) + ", of co-op " + names.of(account.coop()) + ", uses "
                 + describe(Quota.OF_ACCOUNT, usage::of, coop.budget()::ofAccount) + " (proved at " + session.asOf()
                 + ").");
     }

@@ -9,6 +9,7 @@ import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.options.OutputFile;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
+import coop.tidewater.cli.user.SeatNames;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.EvidenceFile;
@@ -25,6 +26,7 @@ import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Mending;
 import coop.tidewater.protocol.state.Proposal;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,7 +44,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "roster",
-        subcommands = AwaitUpgradeCommand.class,
+        subcommands = {RekeyCommand.class, AwaitUpgradeCommand.class},
         description = "As an operator, propose, approve and enact changes to the network.")
 public final class RosterCommands {
     private static final int LAG_SECONDS = 5;
@@ -57,28 +59,35 @@ public final class RosterCommands {
             Governance governance = council.governance();
             Roster roster = governance.roster();
             home.tell(json -> json.setAll(Json.ofRecord(governance, session.lastReadMillis())));
+            var names = new SeatNames(council.details());
             home.say("Epoch " + roster.epoch() + " has " + roster.size() + " nodes, under version " + roster.version()
                     + " of the protocol. There are " + session.unit().format(governance.supply()) + ". (Proved at "
                     + session.asOf() + ".)");
             roster.seats()
-                    .forEach(seat -> home.say("  " + Words.of(seat)
+                    .forEach(seat -> home.say("  " + Words.of(seat, names.withContact(seat.id()))
                             + (governance.addressOf(seat).equals(seat.address())
                                     ? ""
                                     : ", moved to " + governance.addressOf(seat))));
             governance
                     .publicOperators()
-                    .forEach(operator ->
-                            home.say("Members reach node " + operator.seat() + " at " + operator.publicAddress()));
+                    .forEach(operator -> home.say(
+                            "Members reach node " + names.of(operator.seat()) + " at " + operator.publicAddress()));
             council.details()
                     .proxies()
-                    .forEach(proxy ->
-                            home.say("Co-op " + proxy.seat() + " leaves budgets and ceilings to co-op " + proxy.holder()
-                                    + ", with " + Words.span(Duration.ofSeconds(proxy.waitSeconds())) + " to object."));
+                    .forEach(proxy -> home.say("Co-op " + names.of(proxy.seat())
+                            + " leaves budgets and ceilings to co-op " + names.of(proxy.holder()) + ", with "
+                            + Words.span(Duration.ofSeconds(proxy.waitSeconds())) + " to object."));
             new Agenda(session, council).lines().forEach(home::say);
             governance
                     .convictions()
-                    .forEach(conviction -> home.say(
-                            "Node " + conviction.seat() + " was proved to lie in block " + conviction.height() + "."));
+                    .forEach(conviction -> home.say("Node " + names.of(conviction.seat())
+                            + " was proved to lie in block " + conviction.height() + "."));
+            for (Mending mending : council.details().mendings()) {
+                mending.reprieveAt(session.lastReadMillis())
+                        .ifPresent(reprieve -> home.say(
+                                "Node " + names.of(mending.seat()) + " may come back by 'commons roster rekey' until "
+                                        + Words.time(reprieve.untilMillis()) + ", unless it is removed."));
+            }
         }
     }
 
@@ -131,7 +140,7 @@ public final class RosterCommands {
         proposing.propose(draft);
     }
 
-    @Command(name = "replace", description = "Propose new keys for a seated node.")
+    @Command(name = "replace", description = "Propose new keys for a seated node, where 'rekey' cannot seat them.")
     void replace(@Mixin Proposing proposing, @Mixin Draft.Replace draft) throws IOException {
         proposing.propose(draft);
     }
@@ -302,6 +311,22 @@ public final class RosterCommands {
             description = "Take back your approval of an open proposal, or keep your proxy's from counting for you.")
     void withdraw(@Mixin Acting acting, @Parameters(paramLabel = PROPOSAL) long proposal) throws IOException {
         acting.perform(new Operation.WithdrawApproval(proposal));
+    }
+
+    @Command(
+            name = "card",
+            description =
+                    "Say who your co-op is, and how to reach you. Anybody can read it, for good. It needs no approval.")
+    void card(
+            @Mixin Acting acting,
+            @Parameters(index = "0", paramLabel = "NAME", description = "Two empty texts remove the card.") String name,
+            @Parameters(index = "1", paramLabel = "CONTACT", description = "Such as a shared mailbox.") String contact)
+            throws IOException {
+        var card = new Operation.SetCard(name.strip(), contact.strip());
+        acting.perform(session -> {
+            session.governanceOfVersion4("a seat's card");
+            return card;
+        });
     }
 
     @Command(name = "move", description = "Say where other nodes now reach your own. It needs no approval.")

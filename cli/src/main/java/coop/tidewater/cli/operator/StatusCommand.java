@@ -4,6 +4,7 @@ import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.options.Task;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.NodeProbe;
+import coop.tidewater.cli.user.SeatNames;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.LedgerException;
@@ -16,7 +17,6 @@ import coop.tidewater.protocol.state.CouncilState;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,8 +27,6 @@ import picocli.CommandLine.Option;
         description =
                 "Ask each node how it is, which is only their word, and show the open proposals and who uses what. Fails if none is serving.")
 public final class StatusCommand implements Task {
-    private record Report(boolean serving, String text) {}
-
     @Mixin
     private Online online;
 
@@ -47,25 +45,24 @@ public final class StatusCommand implements Task {
             Hash network = session.client().verifier().network();
             List<NodeClient> nodes = session.client().nodes();
             List<CompletableFuture<Response.Status>> statuses = NodeProbe.ask(nodes, online.timeout());
-            List<CompletableFuture<Report>> asked = IntStream.range(0, nodes.size())
-                    .mapToObj(index -> reportOn(nodes.get(index), statuses.get(index), network))
-                    .toList();
+            boolean isServed = statuses.stream()
+                    .anyMatch(asked -> isServing(asked, network));
+            SeatNames names = isServed ? SeatNames.askedOf(session.client()) : SeatNames.UNKNOWN;
             online.home().tell("Network " + network, json -> json.put("network", network.toString()));
             online.home().beginList("nodes");
             for (int index = 0; index < nodes.size(); index++) {
-                Report report = asked.get(index).join();
                 String address = nodes.get(index).endpoint().toString();
                 CompletableFuture<Response.Status> status = statuses.get(index);
                 online.home()
                         .item(
-                                "  " + report.text(),
+                                "  " + address + "  " + reportOn(status, network, names),
                                 json -> json.put("address", address)
-                                        .put("serving", report.serving())
+                                        .put("serving", isServing(status, network))
                                         .set(
                                                 "status",
                                                 status.isCompletedExceptionally() ? null : Json.of(status.join())));
             }
-            if (asked.stream().noneMatch(report -> report.join().serving())) {
+            if (!isServed) {
                 throw new CommandException("no node is serving");
             }
             CouncilState council = session.council();
@@ -74,8 +71,14 @@ public final class StatusCommand implements Task {
                     .tell(json ->
                             json.set("governance", Json.ofRecord(council.governance(), session.lastReadMillis())));
             online.home().say(Words.of(council.governance().archives()));
-            usage(new QuotaReport(session, online.home())).forEach(online.home()::say);
+            usage(new QuotaReport(session, online.home(), names)).forEach(online.home()::say);
         }
+    }
+
+    private static boolean isServing(CompletableFuture<Response.Status> asked, Hash network) {
+        return asked.thenApply(status -> status.network().equals(network) && status.node().isServing())
+                .exceptionally(_ -> false)
+                .join();
     }
 
     private List<String> usage(QuotaReport report) throws IOException {
@@ -85,13 +88,11 @@ public final class StatusCommand implements Task {
         return coop == null ? report.ofCoops(Math.max(0, top)) : report.ofCoop(coop);
     }
 
-    private static CompletableFuture<Report> reportOn(
-            NodeClient node, CompletableFuture<Response.Status> asked, Hash network) {
-        String address = node.endpoint() + "  ";
-        return asked.thenApply(status -> status.network().equals(network)
-                        ? new Report(status.node().isServing(), address + describe(status))
-                        : new Report(false, address + "is in another network"))
-                .exceptionally(failure -> new Report(false, address + "does not answer" + reasonIn(failure)));
+    private static String reportOn(CompletableFuture<Response.Status> asked, Hash network, SeatNames names) {
+        return asked.thenApply(
+                        status -> status.network().equals(network) ? describe(status, names) : "is in another network")
+                .exceptionally(failure -> "does not answer" + reasonIn(failure))
+                .join();
     }
 
     private static String reasonIn(Throwable failure) {
@@ -100,11 +101,11 @@ public final class StatusCommand implements Task {
                 : "";
     }
 
-    private static String describe(Response.Status status) {
+    private static String describe(Response.Status status, SeatNames names) {
         NodeStatus node = status.node();
-        return "node %d is %s: position %d, block %d, epoch %d, %d peers%s"
+        return "node %s is %s: position %d, block %d, epoch %d, %d peers%s"
                 .formatted(
-                        node.id(),
+                        names.of(node.id()),
                         Words.of(node.phase()),
                         status.position(),
                         status.height(),

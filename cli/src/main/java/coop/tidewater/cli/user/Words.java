@@ -211,6 +211,10 @@ public final class Words {
                 address.equals(Seat.NO_ADDRESS) ? "says that its node takes no calls" : "moves its node to " + address;
             case Operation.WithdrawApproval(long proposal) ->
                 "withdraws or withholds its approval of proposal " + proposal;
+            case Operation.Rekey rekey ->
+                "gives its own seat new keys, as " + of(rekey.keys().seat());
+            case Operation.SetCard(String name, String contact) ->
+                "names its seat " + quoted(name) + ", with the contact " + quoted(contact);
             case Operation.NameProxy(int holder, int waitSeconds) ->
                 "leaves its votes on budgets and ceilings to co-op " + holder + ", with "
                         + span(Duration.ofSeconds(waitSeconds)) + " to object";
@@ -229,9 +233,13 @@ public final class Words {
     }
 
     public static String of(Change change, Unit unit) {
+        return of(change, unit, SeatNames.UNKNOWN);
+    }
+
+    public static String of(Change change, Unit unit, SeatNames names) {
         return switch (change) {
             case Change.Bundle(String reason, List<Change> parts) ->
-                parts.stream().map(part -> of(part, unit)).collect(Collectors.joining("; and "))
+                parts.stream().map(part -> of(part, unit, names)).collect(Collectors.joining("; and "))
                         + (reason.isEmpty() ? "" : ", for the reason " + quoted(reason));
             case Change.Admit admit -> "admit " + of(admit.candidate().seat());
             case Change.Replace replace ->
@@ -239,12 +247,13 @@ public final class Words {
             case Change.Upgrade upgrade ->
                 "start version " + upgrade.version() + " of the protocol, with the deadline "
                         + Words.time(upgrade.deadlineMillis());
-            case Change.Remove remove -> "remove node " + remove.seat();
+            case Change.Remove remove -> "remove node " + names.of(remove.seat());
             case Change.ScaleBudgets scale ->
                 "make every co-op's " + scale.quota().title() + " " + scale.percent() + "% of what it is";
             case Change.SetCeiling set ->
-                "let each of the co-ops " + set.coops() + " back up to " + unit.format(set.ceiling()) + " of credit";
-            case Change.SetBudget set -> "give co-op " + set.coop() + " " + of(set.budget());
+                "let each of the co-ops " + names.of(set.coops()) + " back up to " + unit.format(set.ceiling())
+                        + " of credit";
+            case Change.SetBudget set -> "give co-op " + names.of(set.coop()) + " " + of(set.budget());
             case Change.SetArchive(long account, String address) ->
                 address.isEmpty()
                         ? "strike off the archive of " + AccountName.of(account)
@@ -298,9 +307,13 @@ public final class Words {
 
     /** The fingerprint covers all of the seat's keys and its address, and is short enough to read over the phone. */
     public static String of(Seat seat) {
+        return of(seat, String.valueOf(seat.id()));
+    }
+
+    public static String of(Seat seat, String name) {
         var out = new Encoder();
         seat.encode(out);
-        return "node " + seat.id() + " at " + harmless(seat.address()) + " (fingerprint "
+        return "node " + name + " at " + harmless(seat.address()) + " (fingerprint "
                 + Hash.of(out).toString().substring(0, 32) + ")";
     }
 

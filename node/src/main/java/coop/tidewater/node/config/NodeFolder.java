@@ -81,15 +81,6 @@ public record NodeFolder(Path path) {
         return path.resolve("tmp");
     }
 
-    /** False too if that cannot be told from here. */
-    public boolean isRunning() {
-        try {
-            return DataFolder.isInUse(NodeConfig.read(configFile()).dataFolder());
-        } catch (IOException | SetupException unknown) {
-            return false;
-        }
-    }
-
     public LastSigned lastSigned() throws IOException {
         return LastSigned.read(keyFile(), NodeKeys.read(keyFile()).nodeKey().publicKey());
     }

@@ -1,6 +1,5 @@
 package coop.tidewater.node.config;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -20,60 +19,12 @@ import java.util.stream.Stream;
 public record RetiredKeys(Path keyFile) {
     private static final String SUFFIX = ".retired";
 
-    /**
-     * Makes room for new keys, and gives the file where the present ones wait.
-     *
-     * @param isRunningHere if not, they may have moved to another machine since they last ran here, and this one leaves them alone
-     */
-    public Path retire(boolean isRunningHere) throws IOException {
-        if (!isRunningHere) {
-            forgetRunningHere();
-        }
+    /** Makes room for new keys, and gives the file where the present ones wait. */
+    public Path retire() throws IOException {
         String name = NodeKeys.read(keyFile).nodeKey().publicKey().toString().substring(0, 8);
         Path waiting = Files.move(keyFile, keyFile.resolveSibling(keyFile.getFileName() + "." + name + SUFFIX));
         FolderDisk.syncWithItsFolder(waiting);
         return waiting;
-    }
-
-    /** For a node that holds its seat with these keys, in whichever file they are by now. */
-    public void noteRunningHere(NodeKeys running) throws IOException {
-        for (Path file : all()) {
-            if (NodeKeys.read(file)
-                            .nodeKey()
-                            .publicKey()
-                            .equals(running.nodeKey().publicKey())
-                    && !isNoted(file)) {
-                FolderDisk.syncWithItsFolder(Files.writeString(note(), Whereabouts.of(file)));
-                return;
-            }
-        }
-    }
-
-    public void forgetRunningHere() throws IOException {
-        Files.deleteIfExists(note());
-    }
-
-    /** Whether the file itself is a retired one, and a note allows those. */
-    public boolean isTakenByTheNote() {
-        return keyFile.toString().endsWith(SUFFIX) && Files.exists(note());
-    }
-
-    private Path note() {
-        return keyFile.resolveSibling("ran-here");
-    }
-
-    private boolean isNoted(Path file) throws IOException {
-        return Files.exists(note()) && Files.readString(note(), ISO_8859_1).equals(Whereabouts.of(file));
-    }
-
-    /** The present keys' file, and the former ones if their node was running here when they were retired. Otherwise it may be running on another machine. */
-    public List<Path> usable() throws IOException {
-        for (Path file : waiting()) {
-            if (isNoted(file)) {
-                return all();
-            }
-        }
-        return List.of(keyFile);
     }
 
     public Optional<Path> seatedIn(Roster roster) throws IOException {
@@ -82,7 +33,8 @@ public record RetiredKeys(Path keyFile) {
                 .findFirst();
     }
 
-    private List<Path> all() throws IOException {
+    /** The present keys' file, and then the former ones. */
+    public List<Path> all() throws IOException {
         return Stream.concat(Stream.of(keyFile), waiting().stream().sorted()).toList();
     }
 

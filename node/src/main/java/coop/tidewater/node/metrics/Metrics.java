@@ -159,7 +159,7 @@ public record Metrics(PrometheusRegistry registry) {
                 "commons_seat_missed_ratio",
                 "The share of the newest blocks that it did not sign",
                 SeatHealth::missedShare);
-        new ProposalMetrics(host.status().id(), ledger).register(registry);
+        new CouncilMetrics(host.status().id(), ledger).register(registry);
         gauge(
                 "commons_threads_stuck",
                 "Working threads that have long finished no task. /ready names them",

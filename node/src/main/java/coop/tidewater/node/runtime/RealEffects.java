@@ -57,7 +57,6 @@ public record RealEffects(
         SignaturePool signatures,
         Applier applier,
         KeySigner notary,
-        Consumer<Event> formerKeyWatch,
         ReplicaLoop loop,
         VersionGate versions,
         Stopwatch stopwatch,
@@ -121,8 +120,6 @@ public record RealEffects(
         boolean isOwn = notary.hasJustSigned(event);
         if (isOwn) {
             stopwatch.signed(event);
-        } else {
-            formerKeyWatch.accept(event);
         }
         log.append(event, isOwn);
         spill.admitted(event);

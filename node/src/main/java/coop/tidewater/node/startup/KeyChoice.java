@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Which keys a node runs with between the making of new ones and the vote on them. Its ledger may not have heard of that vote, and peers
- * answer only the keys that are seated. So a node that stays cut off tries each in turn.
+ * Which keys a node runs with between the making of new ones and their seating. Its ledger may not have heard of that, and peers answer only
+ * the keys that are seated. So a node that stays cut off tries each in turn. But only a process that has itself held the seat goes back to
+ * retired keys: after a start, they may be running on another machine.
  */
 public final class KeyChoice {
     private static final long FIRST_PATIENCE_MILLIS = 10_000;
@@ -30,7 +31,7 @@ public final class KeyChoice {
     /** The latest last. */
     private final List<Path> tried = new ArrayList<>();
 
-    private boolean isNoted;
+    private boolean hasHeldTheSeat;
     private long patienceMillis = FIRST_PATIENCE_MILLIS;
     private long linkedSinceMillis = Long.MAX_VALUE;
     private long lookMillis = Long.MAX_VALUE;
@@ -41,7 +42,7 @@ public final class KeyChoice {
     }
 
     public NodeConfig config() {
-        return Files.exists(chosen) && new RetiredKeys(chosen).isTakenByTheNote() ? config.withKeyFile(chosen) : config;
+        return Files.exists(chosen) ? config.withKeyFile(chosen) : config;
     }
 
     /** Whether the node is to start again, with the {@link #config} that it gives from now on. */
@@ -54,7 +55,7 @@ public final class KeyChoice {
                 lookMillis = Long.MAX_VALUE;
                 patienceMillis = FIRST_PATIENCE_MILLIS;
             }
-            isNoted = isNoted || note(running);
+            hasHeldTheSeat = true;
             return false;
         }
         linkedSinceMillis = Long.MAX_VALUE;
@@ -69,28 +70,9 @@ public final class KeyChoice {
             chosen = file;
             tried.remove(file);
             tried.add(file);
-            isNoted = false;
             patienceMillis = Math.min(2 * patienceMillis, MAX_PATIENCE_MILLIS);
         });
         return other.isPresent();
-    }
-
-    /** A halted node still locks its folder, but may be the copy of one that runs elsewhere. */
-    public void halted() {
-        try {
-            new RetiredKeys(config.keyFile()).forgetRunningHere();
-        } catch (IOException stays) {
-            // Its next start still listens for that one.
-        }
-    }
-
-    private boolean note(NodeKeys running) {
-        try {
-            new RetiredKeys(config.keyFile()).noteRunningHere(running);
-            return true;
-        } catch (IOException | SetupException perhapsBeingWritten) {
-            return false;
-        }
     }
 
     private Optional<Path> otherThan(NodeKeys running, Roster roster, int peers) {
@@ -99,8 +81,8 @@ public final class KeyChoice {
             if (NodeKeys.read(config.keyFile()).haveASeatIn(roster)) {
                 return isSeated ? Optional.empty() : Optional.of(config.keyFile());
             }
-            List<Path> others = new RetiredKeys(config.keyFile())
-                    .usable().stream()
+            List<Path> others = (hasHeldTheSeat ? new RetiredKeys(config.keyFile()).all() : List.of(config.keyFile()))
+                    .stream()
                             .filter(file -> !NodeKeys.read(file)
                                     .nodeKey()
                                     .publicKey()

@@ -18,7 +18,7 @@ class RetiredKeysTest {
         NodeKeys old = NodeKeys.generate();
         NodeKeys fresh = NodeKeys.generate();
         old.write(keyFile);
-        Path waiting = retired.retire(true);
+        Path waiting = retired.retire();
         Path sameBlocks = Files.createLink(folder.resolve("link"), waiting);
         assertThat(retired.destroyIfReplacedIn(seating(old))).isEmpty();
         fresh.write(keyFile);

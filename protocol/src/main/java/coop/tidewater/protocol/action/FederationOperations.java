@@ -11,8 +11,10 @@ import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.NewNodeKeys;
 import coop.tidewater.protocol.state.Proxy;
 import coop.tidewater.protocol.state.Reach;
+import coop.tidewater.protocol.state.SeatCard;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -122,6 +124,50 @@ public sealed interface FederationOperations permits Operation {
         }
     }
 
+    /** An operator gives its own seat new node keys, within the limits of its {@link Mending}. */
+    record Rekey(NewNodeKeys keys) implements OfFederation {
+        static final Kind KIND =
+                new Kind(113, in -> new Rekey(NewNodeKeys.decode(in)), Funding.ESSENTIAL, Retry.SETS, Creates.NOTHING);
+
+        public Rekey {
+            Move.requireAddress(keys.seat().address());
+        }
+
+        @Override
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            keys.encode(out);
+        }
+    }
+
+    /** An operator replaces its {@link SeatCard}. Two empty texts remove it. */
+    record SetCard(String name, String contact) implements OfFederation {
+        static final Kind KIND = new Kind(
+                114,
+                in -> new SetCard(in.text(SeatCard.MAX_BYTES), in.text(SeatCard.MAX_BYTES)),
+                Funding.PERSONAL,
+                Retry.SETS,
+                Creates.NOTHING);
+
+        public SetCard {
+            SeatCard.requireTexts(name, contact);
+        }
+
+        @Override
+        public Kind kind() {
+            return KIND;
+        }
+
+        @Override
+        public void encodeFields(Encoder out) {
+            out.text(name).text(contact);
+        }
+    }
+
     /** An operator says where peers now reach the operator's node. It needs no vote, and ends no epoch. */
     record Move(String address) implements OfFederation {
         static final Kind KIND = new Kind(
@@ -131,6 +177,10 @@ public sealed interface FederationOperations permits Operation {
                 Pattern.compile("none|([A-Za-z0-9.-]{1,253}|\\[[0-9a-f:]{1,45}]):[0-9]{1,5}");
 
         public Move {
+            requireAddress(address);
+        }
+
+        private static void requireAddress(String address) {
             require(FORM.matcher(address).matches(), "a node's address is host:port, or none");
         }
 

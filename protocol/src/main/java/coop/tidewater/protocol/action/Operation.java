@@ -145,7 +145,17 @@ public sealed interface Operation
     }
 
     sealed interface OfFederation extends Operation
-            permits Attest, LegacyAttest, Propose, Approve, Enact, WithdrawApproval, Move, SetPublicAddress, NameProxy {
+            permits Attest,
+                    LegacyAttest,
+                    Propose,
+                    Approve,
+                    Enact,
+                    WithdrawApproval,
+                    Move,
+                    SetPublicAddress,
+                    NameProxy,
+                    Rekey,
+                    SetCard {
         @Override
         default Subject subject(long signer) {
             return Subject.FEDERATION;
@@ -205,6 +215,8 @@ public sealed interface Operation
                 PayBatch.KIND,
                 SetPublicAddress.KIND,
                 NameProxy.KIND,
+                Rekey.KIND,
+                SetCard.KIND,
                 AddKey.KIND,
                 NameReader.KIND,
                 Vote.KIND,

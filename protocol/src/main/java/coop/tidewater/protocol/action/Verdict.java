@@ -38,7 +38,7 @@ public enum Verdict {
     SEAT_TAKEN(23, "a node in the roster already has that id"),
     KEY_IN_USE(24, "another node in the roster has one of those keys"),
     KEY_DISGRACED(25, "that node key has signed a fork or a forgery"),
-    POSSESSION_UNPROVED(26, "the proof of possession of the block key does not hold"),
+    POSSESSION_UNPROVED(26, "the proof of possession of the node's keys does not hold"),
     SUPPLY_OVERFLOW(27, "there would be more than 2^63 - 1 credits"),
     PROPOSAL_DIFFERS(28, "the proposal with that number is for another change"),
     ANOTHER_COOP(29, "the account belongs to another co-op"),
@@ -74,6 +74,8 @@ public enum Verdict {
             "the ledger cannot tell whether that request is paid, since it is old or has a run's name; see the statement"),
     APPROVED(70, "the approval is counted, and it is done once enough officers have approved it"),
     OVER_CEILING(120, "the co-op would back more credit than the ceiling that the federation has voted for it"),
+    NEEDS_A_VOTE(121, "the operator cannot mend this seat alone now, so that takes the other operators' vote"),
+    TOO_SOON(122, "an epoch has ended without a vote in the last minute"),
     ALREADY_TAKEN(80, "that account does not wait for its member"),
     /** Since version 3. */
     ANOTHER_STEWARD(

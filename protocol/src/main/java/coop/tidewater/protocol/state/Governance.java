@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param supply the sum of all balances; since it fits in 63 bits, no balance can overflow
  * @param operators by ascending seat id, also of seats that have left
  * @param proposalCount how many proposals were ever made
- * @param lastSuspensionMillis when nodes were last suspended, or 0
+ * @param lastSuspensionMillis when an epoch last ended without a vote, by a suspension or by new keys, or 0
  * @param paymentsBusyUntilMicros the block time by which the batches paid so far have been worked off; it paces the next ones
  */
 public record Governance(

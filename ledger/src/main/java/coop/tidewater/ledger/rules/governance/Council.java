@@ -16,7 +16,9 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
+import coop.tidewater.protocol.state.Mending;
 import coop.tidewater.protocol.state.Proposal;
+import coop.tidewater.protocol.state.SeatCard;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -61,6 +63,14 @@ public final class Council {
     /** The roster that ordered this block. */
     Roster epochRoster() {
         return epochRoster;
+    }
+
+    boolean epochEndsAnyway() {
+        return governance().roster().epoch() != epochRoster.epoch();
+    }
+
+    void changeMending(int seat, UnaryOperator<Mending> change) {
+        records.changeCouncil(details -> details.changing(seat, change));
     }
 
     Governance governance() {
@@ -139,6 +149,11 @@ public final class Council {
         return Outcome.DONE;
     }
 
+    public Outcome setCard(SeatCard card) {
+        records.changeCouncil(details -> details.withCard(card));
+        return Outcome.DONE;
+    }
+
     public Outcome nameProxy(int seat, Operation.NameProxy named) {
         return Outcome.of(proxies.name(seat, named));
     }
@@ -153,22 +168,20 @@ public final class Council {
         if (!records.council().isCarried(proposal, timeMillis)) {
             return Verdict.APPROVALS_LACKING;
         }
-        List<Change> parts = proposal.change().parts();
-        Verdict verdict = check(proposal.change());
-        verdict = verdict == Verdict.DONE ? periods.allows(parts) : verdict;
+        Verdict verdict = checkForNow(proposal.change());
         if (verdict != Verdict.DONE) {
             return verdict;
         }
         // This check takes a millisecond, so it is made only for a supermajority, and only once.
         withdraw(proposal);
-        if (!parts.stream().allMatch(Council::provesPossession)) {
+        if (!proposal.change().parts().stream().allMatch(Council::provesPossession)) {
             return Verdict.POSSESSION_UNPROVED;
         }
         make(proposal.change());
         return Verdict.DONE;
     }
 
-    private void make(Change change) {
+    void make(Change change) {
         switch (change) {
             case Change.Bundle bundle -> bundle.parts().forEach(this::make);
             case Change.Admit(Candidate candidate) -> {
@@ -176,7 +189,12 @@ public final class Council {
                 seat(candidate.seat());
             }
             case Change.Replace(Candidate candidate) -> seat(candidate.seat());
-            case Change.Remove(int seat) -> unseat(seat);
+            case Change.Remove(int seat) -> {
+                changeMending(seat, Mending::withoutReprieve);
+                if (governance().roster().creatorOf(seat) >= 0) {
+                    unseat(seat);
+                }
+            }
             case Change.Upgrade upgrade ->
                 governance().roster().upgradedTo(upgrade.version()).ifPresent(this::endEpoch);
             case Change.Issue(long recipient, long amount) -> issue(recipient, amount);
@@ -190,8 +208,14 @@ public final class Council {
         }
     }
 
-    Verdict check(Change change) {
-        return new Prospect(records, meter, archives).check(change);
+    private Verdict check(Change change) {
+        return new Prospect(records, meter, archives, timeMillis).check(change);
+    }
+
+    /** Also whether the history's shards allow it, which may be only a matter of time. */
+    Verdict checkForNow(Change change) {
+        Verdict verdict = check(change);
+        return verdict == Verdict.DONE ? periods.allows(change.parts()) : verdict;
     }
 
     private static boolean provesPossession(Change change) {
@@ -208,16 +232,21 @@ public final class Council {
     }
 
     /** A new operator key gets a new account, so that no vote can take over an account that holds credits. */
-    private void seat(Seat seat) {
-        boolean sameOperator = governance()
+    boolean keepsItsAccount(Seat seat) {
+        return governance()
                 .operatorAccount(seat.id())
                 .flatMap(records.accounts()::get)
                 .filter(account -> account.key().equals(seat.operatorKey())
                         && account.extended().isEmpty())
                 .filter(account -> !account.isClosed() && account.coop() == seat.id())
                 .isPresent();
-        if (!sameOperator) {
+    }
+
+    private void seat(Seat seat) {
+        changeMending(seat.id(), Mending::withoutReprieve);
+        if (!keepsItsAccount(seat)) {
             forgetOperator(seat.id());
+            setCard(SeatCard.blank(seat.id()));
             long account = meter.open(Account.member(seat.operatorKey(), seat.id(), 0));
             change(governance -> governance.withOperator(new Governance.Operator(seat.id(), account)));
         }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Convicts node keys on evidence, and suspends their seats. A key is convicted once and never seated again, so each liar
- * can end at most one epoch; and they leave in batches, a set time apart.
+ * Convicts node keys on evidence, and suspends their seats. A key is convicted once and never seated again, so it
+ * can end at most one epoch; and they leave in batches, a set time apart. {@link Rekeying} is the way back.
  */
 public final class Court {
     private final Council council;
@@ -28,7 +28,7 @@ public final class Court {
     }
 
     /** A creator's number means something only in the roster that ordered the evidence. */
-    public boolean convict(int creator) {
+    public boolean convict(int creator, boolean isFork) {
         Seat seat = council.epochRoster().seat(creator);
         if (council.governance().hasConvicted(seat.nodeKey())) {
             return false;
@@ -36,6 +36,11 @@ public final class Court {
         var conviction = new Governance.Conviction(seat.id(), seat.nodeKey(), height, timeMillis);
         council.change(governance -> governance.withConviction(conviction));
         convicted.add(seat.id());
+        // An honest operator's slip can cause a fork, but never a forgery. A seat that this block has removed stays
+        // out.
+        if (isFork && isSeated(conviction, council.governance().roster())) {
+            council.changeMending(seat.id(), mending -> mending.afterAFork(seat.operatorKey(), timeMillis));
+        }
         return true;
     }
 
@@ -70,12 +75,10 @@ public final class Court {
     }
 
     private boolean isDue(Governance.Conviction oldest, Governance governance) {
-        boolean epochEndsAnyway =
-                governance.roster().epoch() != council.epochRoster().epoch();
         boolean gathered = timeMillis - oldest.timeMillis() >= discipline.gatherMillis();
         boolean rested = governance.lastSuspensionMillis() == 0
                 || timeMillis - governance.lastSuspensionMillis() >= discipline.intervalMillis();
-        return epochEndsAnyway || (gathered && rested);
+        return council.epochEndsAnyway() || (gathered && rested);
     }
 
     private static boolean isSeated(Governance.Conviction conviction, Roster roster) {

@@ -27,13 +27,15 @@ final class Prospect {
     private final Meter meter;
     private final ArchiveRules archiveRules;
     private final Governance governance;
+    private final long timeMillis;
     private final Map<Integer, Seat> seats = new HashMap<>();
     private final Set<Integer> admitted = new HashSet<>();
     private final Map<Integer, Long> ceilings = new HashMap<>();
     private Archives archives;
     private long issued;
 
-    Prospect(Records records, Meter meter, ArchiveRules archiveRules) {
+    Prospect(Records records, Meter meter, ArchiveRules archiveRules, long timeMillis) {
+        this.timeMillis = timeMillis;
         this.records = records;
         this.meter = meter;
         this.archiveRules = archiveRules;
@@ -91,9 +93,16 @@ final class Prospect {
         return inUse ? Verdict.KEY_IN_USE : Verdict.DONE;
     }
 
+    /** A suspended seat can be removed too, which ends its right to come back. */
     private Verdict remove(int seat) {
         if (seats.remove(seat) == null) {
-            return Verdict.NO_SUCH_SEAT;
+            return records.council()
+                            .details()
+                            .mendingOf(seat)
+                            .reprieveAt(timeMillis)
+                            .isPresent()
+                    ? Verdict.DONE
+                    : Verdict.NO_SUCH_SEAT;
         }
         return seats.size() >= Governance.MIN_SEATS ? Verdict.DONE : Verdict.TOO_FEW_SEATS;
     }

@@ -279,6 +279,14 @@ final class JsonRecords {
     private static ObjectNode council(CouncilState council) {
         return governance(council.governance())
                 .set(
+                        "cards",
+                        Json.array(
+                                council.details().cards(),
+                                card -> Json.object()
+                                        .put("seat", card.seat())
+                                        .put("name", card.name())
+                                        .put("contact", card.contact())))
+                .set(
                         "proposals",
                         Json.array(
                                 council.proposals(),

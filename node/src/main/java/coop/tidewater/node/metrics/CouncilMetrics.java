@@ -6,30 +6,42 @@ import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Proposal;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.function.Consumer;
 
-/** One series for each open proposal, so that an alert can say which waits for whom. */
-record ProposalMetrics(int seat, Ledger ledger) {
+/** One series for each open proposal and each seat, so that an alert can say which waits for whom, and whom to call. */
+record CouncilMetrics(int seat, Ledger ledger) {
     void register(PrometheusRegistry registry) {
         GaugeWithCallback.builder()
                 .name("commons_proposal_approvals_lacking")
                 .help("For each open proposal, how many more approvals it needs")
                 .labelNames("proposal", "change", "approved_here")
-                .callback(this::report)
+                .callback(report -> withCouncil(council -> reportProposals(council, report)))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("commons_seat_card")
+                .help("Always 1. The labels are what each seat's operator says of it, or empty")
+                .labelNames("seat", "name", "contact")
+                .callback(report -> withCouncil(council -> council.roster().seats().stream()
+                        .map(each -> council.details().cardOf(each.id()))
+                        .forEach(card -> report.call(1, String.valueOf(card.seat()), card.name(), card.contact()))))
                 .register(registry);
     }
 
-    private void report(GaugeWithCallback.Callback report) {
+    private void withCouncil(Consumer<CouncilState> report) {
         try {
-            CouncilState council = ledger.council();
-            for (Proposal proposal : council.proposalsOpenAt(nowMillis())) {
-                report.call(
-                        council.votesLacking(proposal, nowMillis()),
-                        String.valueOf(proposal.number()),
-                        proposal.change().title(),
-                        stanceOn(proposal, council));
-            }
+            report.accept(ledger.council());
         } catch (NotHeldException noStateYet) {
-            // It knows of no proposal.
+            // It has nothing to report.
+        }
+    }
+
+    private void reportProposals(CouncilState council, GaugeWithCallback.Callback report) {
+        for (Proposal proposal : council.proposalsOpenAt(nowMillis())) {
+            report.call(
+                    council.votesLacking(proposal, nowMillis()),
+                    String.valueOf(proposal.number()),
+                    proposal.change().title(),
+                    stanceOn(proposal, council));
         }
     }
 
