@@ -11,7 +11,7 @@ import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Proposal;
-import coop.tidewater.protocol.state.Proxy;
+import coop.tidewater.protocol.state.SeatProxy;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -149,7 +149,7 @@ class ProxiesTest {
         chamber.decide(new Change.Admit(Town.candidate(1, "node")));
 
         assertThat(chamber.ledger.council().details().proxies())
-                .extracting(Proxy::seat)
+                .extracting(SeatProxy::seat)
                 .containsExactly(3);
     }
 }

@@ -128,6 +128,52 @@ class RekeyingTest {
         assertThat(rekey(6)).isEqualTo(Verdict.NEEDS_A_VOTE);
     }
 
+    /** Evidence is heard after the block's actions. */
+    @Test
+    void norOneWhoseNewKeysComeWithItsForgery() {
+        Action rekeying = chamber.town.action(operator(6), new Operation.Rekey(keys(6, "new")));
+
+        chamber.town.order(chamber.ledger, 6, rekeying.toItem(), GARBAGE);
+        chamber.idleFor(MINUTE);
+
+        assertThat(chamber.seats()).doesNotContain(6);
+        assertThat(rekey(6)).isEqualTo(Verdict.NEEDS_A_VOTE);
+    }
+
+    @Test
+    void norOneWhoForksFirst() {
+        chamber.town.order(chamber.ledger, 0, forkOf(6));
+        chamber.town.order(chamber.ledger, 6, GARBAGE);
+        chamber.idleFor(MINUTE);
+
+        assertThat(rekey(6)).isEqualTo(Verdict.NEEDS_A_VOTE);
+    }
+
+    @Test
+    void aForkThatComesWithNewKeysUsesUpThePardon() {
+        Action rekeying = chamber.town.action(operator(6), new Operation.Rekey(keys(6, "new")));
+        chamber.town.order(chamber.ledger, 0, rekeying.toItem(), forkOf(6));
+        chamber.idleFor(MINUTE);
+        assertThat(rekey(6)).isEqualTo(Verdict.DONE);
+
+        forkAndWait(6);
+
+        assertThat(rekey(6)).isEqualTo(Verdict.NEEDS_A_VOTE);
+    }
+
+    @Test
+    void aSeatCannotSaveTheOthersOnAListByGettingSuspendedFirst() {
+        chamber = new Chamber(10);
+        Proposal removal =
+                chamber.approvedByAll(new Change.Bundle("", List.of(new Change.Remove(8), new Change.Remove(9))));
+        chamber.town.order(chamber.ledger, 9, GARBAGE);
+        chamber.idleFor(MINUTE);
+
+        assertThat(chamber.enact(removal)).isEqualTo(Verdict.DONE);
+
+        assertThat(chamber.seats()).hasSize(8);
+    }
+
     @Test
     void norASeatThatIsRemovedBeforeOrAfterItsForkOrHasLeftItTooLong() {
         chamber = new Chamber(8);

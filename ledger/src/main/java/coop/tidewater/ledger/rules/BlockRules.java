@@ -19,7 +19,7 @@ public interface BlockRules {
     /** Called after every few actions, before their statements' lines are written into the accounts. */
     default void endWave() {}
 
-    /** Takes evidence that is known to hold, and says whether it convicted anyone who was not convicted before. */
+    /** Takes evidence that is known to hold, and says whether it changed anything. */
     boolean hear(Evidence evidence);
 
     /** Takes a hold that is known to be its seat's own, and says whether it has changed anything. */

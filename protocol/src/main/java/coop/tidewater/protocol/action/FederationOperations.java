@@ -12,7 +12,7 @@ import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.NewNodeKeys;
-import coop.tidewater.protocol.state.Proxy;
+import coop.tidewater.protocol.state.SeatProxy;
 import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.state.SeatCard;
 import coop.tidewater.protocol.wire.Encoder;
@@ -97,11 +97,11 @@ public sealed interface FederationOperations permits Operation {
         }
     }
 
-    /** An operator names its {@link Proxy}, in place of any earlier one. Naming its own seat leaves it with none. */
+    /** An operator names its {@link SeatProxy}, in place of any earlier one. Naming its own seat leaves it with none. */
     record NameProxy(int holder, int waitSeconds) implements OfFederation {
         static final Kind KIND = new Kind(
                 112,
-                in -> new NameProxy(in.varint(Seat.MAX_ID), in.varint(Proxy.MAX_WAIT_SECONDS)),
+                in -> new NameProxy(in.varint(Seat.MAX_ID), in.varint(SeatProxy.MAX_WAIT_SECONDS)),
                 Funding.ESSENTIAL,
                 Retry.SETS,
                 Creates.NOTHING);
@@ -109,7 +109,7 @@ public sealed interface FederationOperations permits Operation {
         public NameProxy {
             require(holder >= 0 && holder <= Seat.MAX_ID, "no seat can have that id");
             require(
-                    waitSeconds >= 1 && waitSeconds <= Proxy.MAX_WAIT_SECONDS,
+                    waitSeconds >= 1 && waitSeconds <= SeatProxy.MAX_WAIT_SECONDS,
                     "the time to object is from 1 second to 29 days");
         }
 

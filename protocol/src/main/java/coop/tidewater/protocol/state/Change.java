@@ -32,7 +32,7 @@ public sealed interface Change {
         return "";
     }
 
-    /** Whether it touches only budgets and ceilings, so that a {@link Proxy} can vote for it. */
+    /** Whether it touches only budgets and ceilings, so that a {@link SeatProxy} can vote for it. */
     default boolean isRoutine() {
         return parts().stream()
                 .allMatch(part ->

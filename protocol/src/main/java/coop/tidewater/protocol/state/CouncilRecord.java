@@ -23,7 +23,7 @@ public record CouncilRecord(
         @Max(Roster.MAX_SEATS * Proposal.MAX_OPEN_PER_OPERATOR)
         List<Proposal> bundles,
 
-        @Max(Roster.MAX_SEATS) List<Proxy> proxies,
+        @Max(Roster.MAX_SEATS) List<SeatProxy> proxies,
 
         @Max(Roster.MAX_SEATS * Proposal.MAX_OPEN_PER_OPERATOR)
         List<ProxyVotes> proxyVotes,
@@ -34,7 +34,7 @@ public record CouncilRecord(
     public static final CouncilRecord EMPTY = new CouncilRecord(List.of(), List.of(), List.of(), List.of(), List.of());
     private static final Codec<CouncilRecord> CODEC = Codec.of(CouncilRecord.class);
 
-    public Optional<Proxy> proxyOf(int seat) {
+    public Optional<SeatProxy> proxyOf(int seat) {
         return proxies.stream().filter(proxy -> proxy.seat() == seat).findFirst();
     }
 
@@ -49,7 +49,7 @@ public record CouncilRecord(
         return new CouncilRecord(changed, proxies, proxyVotes, mendings, cards);
     }
 
-    public CouncilRecord withProxies(List<Proxy> changed) {
+    public CouncilRecord withProxies(List<SeatProxy> changed) {
         return new CouncilRecord(bundles, changed, proxyVotes, mendings, cards);
     }
 

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** All that the ledger holds about the seats and their votes, as of one block. */
@@ -22,21 +23,26 @@ public record CouncilState(Governance governance, CouncilRecord details, Running
 
     /** By ascending number. The records keep those that have lapsed until they next change. */
     public List<Proposal> proposals() {
-        return Stream.concat(governance.proposals().stream(), details.bundles().stream())
-                .sorted(Comparator.comparingLong(Proposal::number))
-                .toList();
+        return proposals(_ -> true);
     }
 
     public List<Proposal> proposalsOpenAt(long timeMillis) {
-        return proposals().stream()
-                .filter(proposal -> proposal.isOpenAt(timeMillis))
-                .toList();
+        return proposalsOpenAt(timeMillis, _ -> true);
+    }
+
+    public List<Proposal> proposalsOpenAt(long timeMillis, Predicate<Proposal> wanted) {
+        return proposals(proposal -> wanted.test(proposal) && proposal.isOpenAt(timeMillis));
     }
 
     public Optional<Proposal> openProposal(long number, long timeMillis) {
-        return proposalsOpenAt(timeMillis).stream()
-                .filter(proposal -> proposal.number() == number)
-                .findFirst();
+        return proposalsOpenAt(timeMillis, proposal -> proposal.number() == number).stream().findFirst();
+    }
+
+    private List<Proposal> proposals(Predicate<Proposal> wanted) {
+        return Stream.concat(governance.proposals().stream(), details.bundles().stream())
+                .filter(wanted)
+                .sorted(Comparator.comparingLong(Proposal::number))
+                .toList();
     }
 
     /** A vote that a proxy has cast, and the block time from which it counts, if no stall comes. */
@@ -56,7 +62,7 @@ public record CouncilState(Governance governance, CouncilRecord details, Running
         var approvedMillis = new HashMap<Integer, Long>();
         votes.approvals().forEach(approval -> approvedMillis.put(approval.seat(), approval.timeMillis()));
         var cast = new ArrayList<ByProxy>();
-        for (Proxy proxy : details.proxies()) {
+        for (SeatProxy proxy : details.proxies()) {
             if (approvers.contains(proxy.holder())
                     && !approvers.contains(proxy.seat())
                     && !objectors.contains(proxy.seat())) {

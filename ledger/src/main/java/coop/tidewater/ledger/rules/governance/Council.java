@@ -15,18 +15,20 @@ import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Candidate;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.CouncilState;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.protocol.state.Mending;
 import coop.tidewater.protocol.state.Proposal;
 import coop.tidewater.protocol.state.SeatCard;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +44,8 @@ public final class Council {
     private final ProxyBook proxies;
     private final long timeMillis;
     private final Roster epochRoster;
+    private final Set<Integer> rekeyed = new HashSet<>();
+    private int proposalsRead;
 
     public Council(
             Records records,
@@ -69,8 +73,23 @@ public final class Council {
         return governance().roster().epoch() != epochRoster.epoch();
     }
 
-    void changeMending(int seat, UnaryOperator<Mending> change) {
+    void noteNewKeysOf(int seat) {
+        rekeyed.add(seat);
+    }
+
+    /** The seat as it is now, if its operator alone has given it new keys in this block. */
+    Optional<Seat> rekeyed(int seat) {
+        Roster roster = governance().roster();
+        return rekeyed.contains(seat) && roster.creatorOf(seat) >= 0
+                ? Optional.of(roster.seat(roster.creatorOf(seat)))
+                : Optional.empty();
+    }
+
+    /** Says whether that made a difference. */
+    boolean changeMending(int seat, UnaryOperator<Mending> change) {
+        Mending before = records.council().details().mendingOf(seat);
         records.changeCouncil(details -> details.changing(seat, change));
+        return !before.equals(records.council().details().mendingOf(seat));
     }
 
     Governance governance() {
@@ -97,26 +116,30 @@ public final class Council {
             return Outcome.of(verdict);
         }
         var proposal = new Proposal(governance().proposalCount(), seat, timeMillis, change, List.of(seat));
-        var kept = new ArrayList<>(
-                Stream.concat(openProposals(), Stream.of(proposal)).toList());
-        while (!hasRoom(seat, kept)) {
-            Optional<Proposal> givenUp = kept.stream()
-                    .filter(open -> open.proposer() == seat && !open.approvers().contains(seat))
-                    .findFirst();
-            if (givenUp.isEmpty()) {
+        var own = new ArrayList<>(open(open -> open.proposer() == seat));
+        own.add(proposal);
+        var givenUp = new HashSet<Long>();
+        while (!fitOneOperator(own)) {
+            Optional<Proposal> disowned =
+                    own.stream().filter(open -> !open.approvers().contains(seat)).findFirst();
+            if (disowned.isEmpty()) {
                 return Outcome.of(Verdict.TOO_MANY_PROPOSALS);
             }
-            kept.remove(givenUp.get());
+            own.remove(disowned.get());
+            givenUp.add(disowned.get().number());
         }
-        keep(kept.stream());
+        changeProposals(open -> open.proposer() == seat && givenUp.contains(open.number()) ? closed(open) : open);
+        if (change instanceof Change.Bundle) {
+            records.changeCouncil(details -> details.withBundles(with(details.bundles(), proposal)));
+        } else {
+            change(governance -> governance.withProposals(with(governance.proposals(), proposal)));
+        }
         proxies.approved(seat, proposal);
         change(governance -> governance.withProposalCount(proposal.number() + 1));
         return Outcome.creating(proposal.number());
     }
 
-    private static boolean hasRoom(int seat, List<Proposal> open) {
-        List<Proposal> own =
-                open.stream().filter(proposal -> proposal.proposer() == seat).toList();
+    private static boolean fitOneOperator(List<Proposal> own) {
         int bundledBytes = own.stream()
                 .mapToInt(proposal -> proposal.change() instanceof Change.Bundle bundle ? bundle.size() : 0)
                 .sum();
@@ -134,7 +157,7 @@ public final class Council {
         if (!found.get().approvers().contains(seat)) {
             proxies.approved(seat, found.get());
         }
-        keep(openProposals().map(proposal -> proposal.number() == number ? proposal.approvedBy(seat) : proposal));
+        changeProposals(proposal -> proposal.number() == number ? proposal.approvedBy(seat) : proposal);
         return Outcome.DONE;
     }
 
@@ -144,8 +167,7 @@ public final class Council {
             return Outcome.of(Verdict.NO_SUCH_PROPOSAL);
         }
         proxies.objected(seat, found.get());
-        keep(openProposals()
-                .map(proposal -> proposal.number() == number ? proposal.withoutApprovalOf(seat) : proposal));
+        changeProposals(proposal -> proposal.number() == number ? proposal.withoutApprovalOf(seat) : proposal);
         return Outcome.DONE;
     }
 
@@ -264,7 +286,7 @@ public final class Council {
     /** Its approvals and proxies lapse, and so do its proposals unless another operator has approved them. */
     private void forgetOperator(int seat) {
         proxies.forget(seat);
-        keep(openProposals().map(proposal -> proposal.withoutApprovalOf(seat)));
+        changeProposals(proposal -> proposal.withoutApprovalOf(seat));
     }
 
     private void setSeats(Stream<Seat> seats) {
@@ -282,25 +304,58 @@ public final class Council {
         return governance().roster().seats().stream().filter(seat -> seat.id() != id);
     }
 
-    private Stream<Proposal> openProposals() {
-        return records.council().proposalsOpenAt(timeMillis).stream();
+    private Optional<Proposal> find(long number) {
+        return open(proposal -> proposal.number() == number).stream().findFirst();
     }
 
-    private Optional<Proposal> find(long number) {
-        return records.council().openProposal(number, timeMillis);
+    private List<Proposal> open(Predicate<Proposal> wanted) {
+        CouncilState council = records.council();
+        proposalsRead += council.governance().proposals().size() + council.details().bundles().size();
+        return council.proposalsOpenAt(timeMillis, wanted);
+    }
+
+    /** In this block so far. Whoever has them read pays for that. */
+    public int proposalsRead() {
+        return proposalsRead;
     }
 
     private void withdraw(Proposal withdrawn) {
-        keep(openProposals().filter(proposal -> proposal.number() != withdrawn.number()));
+        changeProposals(proposal -> proposal.number() == withdrawn.number() ? closed(proposal) : proposal);
     }
 
-    private void keep(Stream<Proposal> proposals) {
-        List<Proposal> kept =
-                proposals.filter(proposal -> !proposal.approvers().isEmpty()).toList();
-        Map<Boolean, List<Proposal>> byForm = kept.stream()
-                .collect(Collectors.partitioningBy(proposal -> proposal.change() instanceof Change.Bundle));
-        change(governance -> governance.withProposals(byForm.getOrDefault(false, List.of())));
-        records.changeCouncil(details -> details.withBundles(byForm.getOrDefault(true, List.of())));
-        proxies.keepOnly(kept);
+    private static Proposal closed(Proposal open) {
+        return new Proposal(open.number(), open.proposer(), open.timeMillis(), open.change(), List.of());
+    }
+
+    private static List<Proposal> with(List<Proposal> proposals, Proposal newest) {
+        var longer = new ArrayList<>(proposals);
+        longer.add(newest);
+        return List.copyOf(longer);
+    }
+
+    /**
+     * Those that have lapsed or lost their last approver go. Byzantine operators can keep 1,584 open and vote on them without end, so this
+     * makes one plain pass.
+     */
+    private void changeProposals(UnaryOperator<Proposal> change) {
+        var gone = new HashSet<Long>();
+        change(governance -> governance.withProposals(changed(governance.proposals(), change, gone)));
+        records.changeCouncil(details -> details.withBundles(changed(details.bundles(), change, gone)));
+        if (!gone.isEmpty()) {
+            proxies.forgetProposals(gone);
+        }
+    }
+
+    private List<Proposal> changed(List<Proposal> proposals, UnaryOperator<Proposal> change, Set<Long> gone) {
+        var kept = new ArrayList<Proposal>(proposals.size());
+        for (Proposal proposal : proposals) {
+            Proposal after = change.apply(proposal);
+            if (after.isOpenAt(timeMillis) && !after.approvers().isEmpty()) {
+                kept.add(after);
+            } else {
+                gone.add(after.number());
+            }
+        }
+        return List.copyOf(kept);
     }
 }

@@ -5,9 +5,11 @@ import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Governance;
-import java.util.ArrayList;
+import coop.tidewater.protocol.state.Mending;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Convicts node keys on evidence, and suspends their seats. A key is convicted once and never seated again, so it
@@ -18,7 +20,7 @@ public final class Court {
     private final Genesis.Discipline discipline;
     private final long height;
     private final long timeMillis;
-    private final List<Integer> convicted = new ArrayList<>();
+    private final Set<Integer> convicted = new LinkedHashSet<>();
 
     public Court(Council council, Genesis.Discipline discipline, long height, long timeMillis) {
         this.council = council;
@@ -30,14 +32,25 @@ public final class Court {
     /** A creator's number means something only in the roster that ordered the evidence. */
     public boolean convict(int creator, boolean isFork) {
         Seat seat = council.epochRoster().seat(creator);
+        boolean hasEffect = convict(seat, isFork);
+        // Actions come before evidence, so a seat could otherwise leave its guilty key behind.
+        if (hasEffect || !isFork) {
+            hasEffect |= council.rekeyed(seat.id()).filter(now -> convict(now, isFork)).isPresent();
+        }
+        if (hasEffect) {
+            convicted.add(seat.id());
+        }
+        return hasEffect;
+    }
+
+    /** An honest operator's slip can cause a fork, but never a forgery. So a forgery also ends the reprieve that a fork has earned. */
+    private boolean convict(Seat seat, boolean isFork) {
         if (council.governance().hasConvicted(seat.nodeKey())) {
-            return false;
+            return !isFork && council.changeMending(seat.id(), Mending::withoutReprieve);
         }
         var conviction = new Governance.Conviction(seat.id(), seat.nodeKey(), height, timeMillis);
         council.change(governance -> governance.withConviction(conviction));
-        convicted.add(seat.id());
-        // An honest operator's slip can cause a fork, but never a forgery. A seat that this block has removed stays
-        // out.
+        // A seat that this block has removed stays out.
         if (isFork && isSeated(conviction, council.governance().roster())) {
             council.changeMending(seat.id(), mending -> mending.afterAFork(seat.operatorKey(), timeMillis));
         }

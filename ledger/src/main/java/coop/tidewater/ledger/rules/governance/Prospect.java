@@ -93,14 +93,10 @@ final class Prospect {
         return inUse ? Verdict.KEY_IN_USE : Verdict.DONE;
     }
 
-    /** A suspended seat can be removed too, which ends its right to come back. */
+    /** A suspended seat can be removed too. That ends any right to come back, and it cannot spoil a list by getting suspended first. */
     private Verdict remove(int seat) {
         if (seats.remove(seat) == null) {
-            return records.council()
-                            .details()
-                            .mendingOf(seat)
-                            .reprieveAt(timeMillis)
-                            .isPresent()
+            return governance.convictions().stream().anyMatch(conviction -> conviction.seat() == seat)
                     ? Verdict.DONE
                     : Verdict.NO_SUCH_SEAT;
         }

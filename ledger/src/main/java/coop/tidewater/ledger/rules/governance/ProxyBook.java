@@ -4,12 +4,12 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.state.Proposal;
-import coop.tidewater.protocol.state.Proxy;
+import coop.tidewater.protocol.state.SeatProxy;
 import coop.tidewater.protocol.state.ProxyVotes;
-import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Keeps who has named whom, and what {@link CouncilState#castByProxy} needs of each routine proposal. */
@@ -26,9 +26,9 @@ final class ProxyBook {
         if (records.governance().roster().creatorOf(named.holder()) < 0) {
             return Verdict.NO_SUCH_SEAT;
         }
-        Stream<Proxy> own = named.holder() == seat
+        Stream<SeatProxy> own = named.holder() == seat
                 ? Stream.empty()
-                : Stream.of(new Proxy(seat, named.holder(), named.waitSeconds(), runningMillis()));
+                : Stream.of(new SeatProxy(seat, named.holder(), named.waitSeconds(), runningMillis()));
         records.changeCouncil(details ->
                 details.withProxies(Stream.concat(details.proxies().stream().filter(proxy -> proxy.seat() != seat), own)
                         .toList()));
@@ -58,20 +58,23 @@ final class ProxyBook {
                         .toList()));
     }
 
-    void keepOnly(List<Proposal> open) {
-        Set<Long> numbers = open.stream().map(Proposal::number).collect(Collectors.toSet());
+    void forgetProposals(Set<Long> numbers) {
         records.changeCouncil(details -> details.withProxyVotes(details.proxyVotes().stream()
-                .filter(votes -> numbers.contains(votes.proposal()))
+                .filter(votes -> !numbers.contains(votes.proposal()))
                 .toList()));
     }
 
     private void change(Proposal proposal, UnaryOperator<ProxyVotes> change) {
         if (proposal.change().isRoutine()) {
-            records.changeCouncil(details -> details.withProxyVotes(Stream.concat(
-                            details.proxyVotes().stream().filter(votes -> votes.proposal() != proposal.number()),
-                            Stream.of(change.apply(details.proxyVotesOn(proposal.number()))))
-                    .filter(votes -> !votes.isEmpty())
-                    .toList()));
+            records.changeCouncil(details -> {
+                var all = new ArrayList<>(details.proxyVotes());
+                all.removeIf(votes -> votes.proposal() == proposal.number());
+                ProxyVotes changed = change.apply(details.proxyVotesOn(proposal.number()));
+                if (!changed.isEmpty()) {
+                    all.add(changed);
+                }
+                return details.withProxyVotes(List.copyOf(all));
+            });
         }
     }
 

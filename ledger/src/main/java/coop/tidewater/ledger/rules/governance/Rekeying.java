@@ -56,6 +56,7 @@ public record Rekeying(Records records, Council council, long timeMillis) {
             return Verdict.POSSESSION_UNPROVED;
         }
         council.make(change);
+        council.noteNewKeysOf(seat.id());
         council.change(changed -> changed.withLastSuspensionMillis(timeMillis));
         return Verdict.DONE;
     }

@@ -182,7 +182,7 @@ public final class Charge implements QuotaCheck {
         return fallback(over.get()).or(() -> excess(true).isEmpty() ? usual : Optional.empty());
     }
 
-    public Bill bill(Quota allowance, Outcome outcome, int wardsRead) {
+    public Bill bill(Quota allowance, Outcome outcome, int wardsRead, int proposalsRead) {
         // Others can lengthen those lists, so one action takes no more for them than the allowance holds.
         // The reserve is small, and must last a guardian who has all their places in use.
         int charged = wardsRead - (allowance == Quota.RESERVE ? Account.MAX_WARDS_OF_KEY : 0);
@@ -190,10 +190,11 @@ public final class Charge implements QuotaCheck {
                 ? 0
                 : Math.min(
                         Prices.WARD_BYTES * charged, budget.ofAccount(allowance).bytes());
+        long forProposals = allowance == Quota.RESERVE ? 0 : Prices.PROPOSAL_BYTES * proposalsRead;
         boolean isCapped = allowance == Quota.RESERVE && isLongForTheReserve();
         return new Bill(
                 allowance,
-                isCapped ? MOST_OF_RESERVE_BYTES : Prices.historyBytes(action, outcome) + forWards,
+                isCapped ? MOST_OF_RESERVE_BYTES : Prices.historyBytes(action, outcome) + forWards + forProposals,
                 isSignersFailure(outcome.verdict()),
                 funding.disk(),
                 allowance != Quota.RESERVE || isCapped ? Prices.diskBytes(action, outcome) : 0);

@@ -49,6 +49,9 @@ public final class Prices {
     /** To count a ward's votes again, and perhaps to write it, takes about as long as a payment. */
     static final long WARD_BYTES = PAYMENT_BYTES;
 
+    /** A vote passes over every proposal, and some twenty-five of those take about as long as a payment. */
+    static final long PROPOSAL_BYTES = PAYMENT_BYTES / 25;
+
     public static final long REQUEST_BYTES = 24;
 
     private static final long RUN_BYTES = 80;

@@ -9,7 +9,7 @@ import coop.tidewater.protocol.wire.Max;
  * @param waitSeconds the time to object, from when the holder has approved and been named
  * @param namedMillis in {@link RunningTime}, so that no outage takes that time away
  */
-public record Proxy(
+public record SeatProxy(
         @Max(Seat.MAX_ID) int seat,
         @Max(Seat.MAX_ID) int holder,
         @Max(MAX_WAIT_SECONDS) int waitSeconds,
