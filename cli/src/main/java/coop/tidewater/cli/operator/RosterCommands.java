@@ -58,7 +58,7 @@ public final class RosterCommands {
             CouncilState council = session.council();
             Governance governance = council.governance();
             Roster roster = governance.roster();
-            home.tell(json -> json.setAll(Json.ofRecord(governance, session.lastReadMillis())));
+            home.tell(json -> json.setAll(Json.ofRecord(council, session.lastReadMillis())));
             var names = new SeatNames(council.details());
             home.say("Epoch " + roster.epoch() + " has " + roster.size() + " nodes, under version " + roster.version()
                     + " of the protocol. There are " + session.unit().format(governance.supply()) + ". (Proved at "

@@ -45,8 +45,7 @@ public final class StatusCommand implements Task {
             Hash network = session.client().verifier().network();
             List<NodeClient> nodes = session.client().nodes();
             List<CompletableFuture<Response.Status>> statuses = NodeProbe.ask(nodes, online.timeout());
-            boolean isServed = statuses.stream()
-                    .anyMatch(asked -> isServing(asked, network));
+            boolean isServed = statuses.stream().anyMatch(asked -> isServing(asked, network));
             SeatNames names = isServed ? SeatNames.askedOf(session.client()) : SeatNames.UNKNOWN;
             online.home().tell("Network " + network, json -> json.put("network", network.toString()));
             online.home().beginList("nodes");
@@ -67,16 +66,15 @@ public final class StatusCommand implements Task {
             }
             CouncilState council = session.council();
             new Agenda(session, council).lines().forEach(online.home()::say);
-            online.home()
-                    .tell(json ->
-                            json.set("governance", Json.ofRecord(council.governance(), session.lastReadMillis())));
+            online.home().tell(json -> json.set("governance", Json.ofRecord(council, session.lastReadMillis())));
             online.home().say(Words.of(council.governance().archives()));
             usage(new QuotaReport(session, online.home(), names)).forEach(online.home()::say);
         }
     }
 
     private static boolean isServing(CompletableFuture<Response.Status> asked, Hash network) {
-        return asked.thenApply(status -> status.network().equals(network) && status.node().isServing())
+        return asked.thenApply(status ->
+                        status.network().equals(network) && status.node().isServing())
                 .exceptionally(_ -> false)
                 .join();
     }

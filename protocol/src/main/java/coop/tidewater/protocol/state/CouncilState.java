@@ -35,7 +35,8 @@ public record CouncilState(Governance governance, CouncilRecord details, Running
     }
 
     public Optional<Proposal> openProposal(long number, long timeMillis) {
-        return proposalsOpenAt(timeMillis, proposal -> proposal.number() == number).stream().findFirst();
+        return proposalsOpenAt(timeMillis, proposal -> proposal.number() == number).stream()
+                .findFirst();
     }
 
     private List<Proposal> proposals(Predicate<Proposal> wanted) {

@@ -120,8 +120,9 @@ public final class Council {
         own.add(proposal);
         var givenUp = new HashSet<Long>();
         while (!fitOneOperator(own)) {
-            Optional<Proposal> disowned =
-                    own.stream().filter(open -> !open.approvers().contains(seat)).findFirst();
+            Optional<Proposal> disowned = own.stream()
+                    .filter(open -> !open.approvers().contains(seat))
+                    .findFirst();
             if (disowned.isEmpty()) {
                 return Outcome.of(Verdict.TOO_MANY_PROPOSALS);
             }
@@ -310,7 +311,8 @@ public final class Council {
 
     private List<Proposal> open(Predicate<Proposal> wanted) {
         CouncilState council = records.council();
-        proposalsRead += council.governance().proposals().size() + council.details().bundles().size();
+        proposalsRead += council.governance().proposals().size()
+                + council.details().bundles().size();
         return council.proposalsOpenAt(timeMillis, wanted);
     }
 

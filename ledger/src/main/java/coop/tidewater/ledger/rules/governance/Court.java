@@ -35,7 +35,9 @@ public final class Court {
         boolean hasEffect = convict(seat, isFork);
         // Actions come before evidence, so a seat could otherwise leave its guilty key behind.
         if (hasEffect || !isFork) {
-            hasEffect |= council.rekeyed(seat.id()).filter(now -> convict(now, isFork)).isPresent();
+            hasEffect |= council.rekeyed(seat.id())
+                    .filter(now -> convict(now, isFork))
+                    .isPresent();
         }
         if (hasEffect) {
             convicted.add(seat.id());

@@ -4,12 +4,12 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.state.Proposal;
-import coop.tidewater.protocol.state.SeatProxy;
 import coop.tidewater.protocol.state.ProxyVotes;
-import java.util.Set;
-import java.util.function.UnaryOperator;
+import coop.tidewater.protocol.state.SeatProxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Keeps who has named whom, and what {@link CouncilState#castByProxy} needs of each routine proposal. */
