@@ -55,8 +55,8 @@ final class Stages {
                         1,
                         0,
                         List.of(),
-                        "shellcheck --severity=warning commons .ci/{run,install,release,full-size} web/ci examples/run"
-                                + " lab/mutants/run lab/outside/ci"),
+                        "shellcheck --severity=warning commons .ci/{run,install,release,package,full-size} web/ci examples/run"
+                                + " lab/mutants/run lab/outside/ci packaging/{deb,libraries} packaging/debian/p*"),
                 computing("links", "links", 1, 0, List.of(), ".ci/links"),
                 computing("web", "types", 2, 1, List.of(NPM), "web/ci check"),
                 realTime("web", "library", 3, 2, List.of(NPM, BUILD), "web/ci library"),
@@ -76,7 +76,7 @@ final class Stages {
                         List.of(NPM, BUILD, "library"),
                         QUICK_NODES + "PORT=8600 examples/run"),
                 realTime("outside", "outside", 2, 3, List.of(BUILD), "lab/outside/ci"),
-                realTime("release", "release", 2, 3, List.of(BUILD), ".ci/release"),
+                realTime("release", "release", 3, 5, List.of(NPM, BUILD), ".ci/release"),
                 simulation("seeds", 4, 6, "--seeds 1000"),
                 simulation("scenarios", 6, 10, "--check"),
                 simulation("shared", 6, 10, "--check --set sharesChecking=true"),
