@@ -391,6 +391,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [Running time](v4-running-time.md) Polls and delays end by it, and no name changes a rule
 - [One decision, one vote](v4-one-decision-one-vote.md) Lists of changes, proxies, and why they lie outside the governance record
 - [An operator mends its own seat](v4-an-operator-mends-its-own-seat.md) New node keys without a vote, and their limits
+- [Trying lists, proxies and new keys](v4-trying-lists-proxies-and-new-keys.md) Five faults, what held, and 99 of 300 in the simulator
+- [Seats have names](v4-seats-have-names.md) Cards, and how their text stays text
+- [Install like any server](v4-install-like-any-server.md) The Debian package, its libraries, and the alerts' receiver
 - [Officers and their voters](v4-officers-and-their-voters.md) Amendments are polls, ballots can be replaced, and voters can read
 - [Packages and codecs](v4-packages-and-declared-codecs.md) Five flat packages split, and codecs declared once
 - [v4-frozen-rules](v4-frozen-rules.md) The rules of versions 2 and 3 as one frozen copy, joined to the live ledger by bytes

@@ -14,7 +14,7 @@ and adds a roster that every client and receipt file must carry, about 54 kB at 
 | A false proof uses up the turn | Each costs two pairings, and the quota of failures would allow thousands |
 
 `RekeyingTest` plays 99 of 300 against the rules alone, as fast as they may. It does not measure the pauses. Byzantine seats can take the minute from an honest operator,
-but only 297 times a year. A forger who forks first is pardoned, since only a key's first proof is heard. So is one whose new keys come in the block that convicts the old.
+but only 297 times a year. [Trying it](v4-trying-lists-proxies-and-new-keys.md) measured the pauses, and found two ways for a forger to stay.
 
 **Not chosen: a queue of waiting keys,** seated in batches. It is fairer, but its block would end an epoch with no action and a ruling that names nobody, which is how
 clients know a restart. It would also have had to check each entry twice.

@@ -37,6 +37,7 @@ import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
 import coop.tidewater.protocol.wire.Encoder;
+import java.text.Bidi;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -408,7 +409,9 @@ public final class Words {
 
     /** Others' text within a sentence of ours. It cannot close its own quotation. */
     public static String quoted(String text) {
-        return '"' + harmless(text).replaceAll("[\"\\u201c-\\u201f\\uff02]", "'") + '"';
+        // Without the mark, writing from right to left would draw the numbers that follow into the quotes.
+        String end = Bidi.requiresBidi(text.toCharArray(), 0, text.length()) ? "\u200e\"" : "\"";
+        return '"' + harmless(text).replaceAll("[\"\\u201c-\\u201f\\uff02]", "'") + end;
     }
 
     /** Others' text must not be able to move the cursor, or to pass for a line of ours. */
