@@ -26,7 +26,7 @@ class JavaOptionsTest {
                 .filteredOn(word -> !word.matches(".*(ActiveProcessorCount|ExitOnOutOfMemoryError).*"))
                 .containsExactlyInAnyOrderElementsOf(Stream.concat(
                                 optionsIn("deploy/commons.service"),
-                                optionsIn("commons").filter(word -> word.startsWith("-XX:CompileCommand")))
+                                optionsIn("commons").filter(word -> word.matches("-XX:(CompileCommand|Tier3).*")))
                         .filter(word -> !word.matches(OF_THE_HEAP))
                         .toList());
     }

@@ -3,10 +3,14 @@ package coop.tidewater.node.runtime;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import java.io.File;
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.util.Objects;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -43,6 +47,29 @@ public enum Priority {
 
     /** Gives it to the calling thread, and so to the threads and processes which that starts. */
     public void adopt() {
+        giveTo(CALLING_THREAD);
+    }
+
+    /**
+     * The JVM's own threads work for the most urgent ones. Every thread waits out a collection, and behind busy threads the compilers would
+     * get so little that those stayed slow, and so busy. Those that it starts later are started by these.
+     */
+    public static void raiseTheJvmsThreads() {
+        for (File thread : Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
+            try {
+                String name = Files.readString(thread.toPath().resolve("comm"));
+                if (name.startsWith("VM Thread") || name.startsWith("GC Thread")) {
+                    GRAPH.giveTo(Integer.parseInt(thread.getName()));
+                } else if (name.contains(" CompilerThre") || name.startsWith("G1 ")) {
+                    LEDGER.giveTo(Integer.parseInt(thread.getName()));
+                }
+            } catch (IOException hasEnded) {
+                // It needs none.
+            }
+        }
+    }
+
+    private void giveTo(int thread) {
         if (!System.getProperty("os.name").equals("Linux")) {
             return; // Elsewhere the call would affect the whole process.
         }
@@ -51,7 +78,7 @@ public enum Priority {
             int base = (int) function("getpriority", JAVA_INT, JAVA_INT)
                     .invokeExact(PRIO_PROCESS, (int) ProcessHandle.current().pid());
             int _ = (int) function("setpriority", JAVA_INT, JAVA_INT, JAVA_INT)
-                    .invokeExact(PRIO_PROCESS, CALLING_THREAD, base + steps);
+                    .invokeExact(PRIO_PROCESS, thread, base + steps);
         } catch (Throwable refused) {
             LOG.log(WARNING, "could not change a thread's priority: " + refused);
         }

@@ -5,6 +5,7 @@ import static java.lang.System.Logger.Level.INFO;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.net.Mesh;
+import coop.tidewater.node.runtime.Priority;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.verifier.VectorUnit;
@@ -64,12 +65,19 @@ public final class Warmup {
                     .completeOnTimeout(false, MOST_WAIT.toMillis(), TimeUnit.MILLISECONDS);
         }
         var _ = (isInAHurry ? opening : loading).thenRun(() -> {
-            VectorUnit.OF_THIS_PROCESS.test().thenAccept(outcome -> LOG.log(INFO, outcome));
+            inTheBackground(Warmup::hurryTheCompilers);
             inTheBackground(() -> HeapToucher.ofThisProcess().ifPresent(heap -> heap.touch(opening::isDone)));
             if (!isInAHurry) {
                 inTheBackground(() -> rehearse(tls));
             }
         });
+    }
+
+    /** The self-test's thread inherits this one's priority. */
+    private static void hurryTheCompilers() {
+        Priority.raiseTheJvmsThreads();
+        Priority.LEDGER.adopt();
+        VectorUnit.OF_THIS_PROCESS.test().thenAccept(outcome -> LOG.log(INFO, outcome));
     }
 
     private void rehearse(Optional<NodeConfig.Tls> tls) {

@@ -2,9 +2,12 @@ package coop.tidewater.node.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,32 @@ class PriorityTest {
         }
     }
 
+    @Test
+    void theCompilersAndTheCollectorKeepUpWithTheThreadsThatTheyServe() throws Exception {
+        int before = niceness();
+
+        Priority.raiseTheJvmsThreads();
+
+        assertThat(nicenessOf("C2 Compiler")).containsOnly(on(Priority.LEDGER, PriorityTest::niceness));
+        assertThat(nicenessOf("VM Thread")).containsOnly(on(Priority.GRAPH, PriorityTest::niceness));
+        assertThat(niceness()).isEqualTo(before);
+    }
+
+    private static List<Integer> nicenessOf(String name) {
+        var found = new ArrayList<Integer>();
+        for (File thread : new File("/proc/self/task").listFiles()) {
+            try {
+                String status = Files.readString(thread.toPath().resolve("stat"));
+                if (status.contains("(" + name)) {
+                    found.add(nicenessIn(status));
+                }
+            } catch (IOException hasEnded) {
+                // Another test's.
+            }
+        }
+        return found;
+    }
+
     private static int on(Priority priority, Callable<Integer> task) throws Exception {
         try (var thread = Executors.newSingleThreadExecutor(priority.of(Thread::new))) {
             return thread.submit(task).get();
@@ -36,7 +65,10 @@ class PriorityTest {
     }
 
     private static int niceness() throws IOException {
-        String status = Files.readString(Path.of("/proc/thread-self/stat"));
+        return nicenessIn(Files.readString(Path.of("/proc/thread-self/stat")));
+    }
+
+    private static int nicenessIn(String status) {
         return Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[16]);
     }
 }
