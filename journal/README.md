@@ -369,6 +369,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [v4-trying](v4-trying-the-book-of-debts.md) A treasury paid a part twice: what broke and what held when the debts were tried across an upgrade
 - [v4-a-stop](v4-a-stop-that-no-action-brings.md) A rent that a delayed motion had stopped stayed in its landlord's arrears
 - [v4-a-rent](v4-a-rent-is-a-repeating-invoice.md) A rent is its landlord's repeating invoice, and a mandate only the permission to collect it
+- [On a date, together, and held](v4-on-a-date-and-together.md) A schedule is a pay run that the ledger keeps, and anybody sends
+- [Trying schedules](v4-trying-schedules.md) Two names with one mark destroyed a deposit, a mistyped year paid at once, and a payee can stop a short list
+- [Books for an accountant](v4-books-for-an-accountant.md) A treasury's readers, exact shares, sheets of invoices, and which debt a line paid
 - [A link's terms stay](v4-a-links-terms-stay.md) A row paid them again after 400 days
 - [A row after version 1](v4-a-row-after-version-1.md) It repeated a request that a plain transfer had paid
 - [By hand and by link at once](v4-by-hand-and-by-link-at-once.md) A payment's number comes from the reading that it was checked against

@@ -265,12 +265,12 @@ export function Field({ label, name, hint, initial, rows, numeric, optional }: F
   );
 }
 
-export function FileField({ label, name, hint }: FieldProps) {
+export function FileField({ label, name, hint, optional }: FieldProps) {
   const id = useId();
   return (
     <div class="field">
       <label for={id}>{label}</label>
-      <input id={id} name={name} type="file" required aria-describedby={`${id}-hint`} />
+      <input id={id} name={name} type="file" required={!optional} aria-describedby={`${id}-hint`} />
       <small id={`${id}-hint`}>{hint}</small>
     </div>
   );

@@ -1,5 +1,5 @@
 /** A script of its own, which `deferred.ts` runs. */
-import { registerOfSheet, rentsOfSheet, rowsOfSheet } from "../src/sheet.ts";
+import { namesOfSheet, registerOfSheet, rentsOfSheet, rowsOfSheet, sharesOfSheet } from "../src/sheet.ts";
 
-export const sheetReader = { registerOfSheet, rentsOfSheet, rowsOfSheet };
+export const sheetReader = { registerOfSheet, rentsOfSheet, namesOfSheet, rowsOfSheet, sharesOfSheet };
 Object.assign(globalThis, { sheetReader });

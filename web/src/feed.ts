@@ -154,7 +154,7 @@ function keptOf(position: bigint, earlier: readonly Header[], { verifier }: Clie
 
 /** Whether a node's feed for those accounts and spaces may have the entry. */
 export function isAbout(entry: AnyEntry, accounts: readonly bigint[], spaces: readonly bigint[]): boolean {
-  const parties = movementsOf(entry).flatMap(({ payer, recipient, isHeld }) => (isHeld ? [payer] : [payer, recipient]));
+  const parties = movementsOf(entry).flatMap(({ payer, recipient }) => [payer, recipient]);
   if (accounts.some((account) => parties.includes(account))) return true;
   if (!("action" in entry)) return false;
   const { signer, operation } = entry.action;

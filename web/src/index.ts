@@ -10,6 +10,7 @@ export {
   firstKey,
   hasKey,
   hasLapsed,
+  hasReader,
   isLocked,
   isOffered,
   isSameMotion,
@@ -48,8 +49,10 @@ export {
   salted,
   signAction,
 } from "./actions.ts";
+export { type Bill, type Billing, billingOf } from "./billing.ts";
 export { type Genesis, type Roster, type Seat, signerIndices, supermajority } from "./blocks.ts";
 export { Book, codeInLink, debtOfLink, inVersion3, paymentOf } from "./book.ts";
+export { type PaidDebt, paidDebtOf, paidDebtsOf } from "./books.ts";
 export { dayOf, periodOf, startOfMonth } from "./calendar.ts";
 export {
   type Claim,
@@ -70,7 +73,7 @@ export { type Ending, settle } from "./deadline.ts";
 export { type Debt, isSameDebt } from "./debt.ts";
 export type { Found } from "./discovery.ts";
 export { collectionOfDue, type Due, Dues, debtOf, forgivenessOf, isInArrears, paymentOfDue } from "./dues.ts";
-export { invitationsAsCsv, statementAsCsv, statementAsOfx } from "./export.ts";
+export { type FurtherColumns, invitationsAsCsv, statementAsCsv, statementAsOfx } from "./export.ts";
 export { pause, type Trying } from "./failover.ts";
 export { cursorAfter, type Following, feed } from "./feed.ts";
 export { type AccessChange, type Forecast, forecast, forecastFrom } from "./forecast.ts";
@@ -192,7 +195,16 @@ export {
   sendingsOf,
 } from "./schedules.ts";
 export { ActionClosed, isDenial, NoAnswer, OutcomeUnknown, Outdated, type Reason, Setback } from "./setback.ts";
-export { type Dialect, type RegisterSheet, registerOfSheet, rentsOfSheet, rowsOfSheet } from "./sheet.ts";
+export { sharesOf } from "./shares.ts";
+export {
+  type Dialect,
+  namesOfSheet,
+  type RegisterSheet,
+  registerOfSheet,
+  rentsOfSheet,
+  rowsOfSheet,
+  sharesOfSheet,
+} from "./sheet.ts";
 export { sorts, type Tenancy } from "./sorts.ts";
 export { ballotsOf, clearPoll, drawRoll, Refused, votersOf } from "./space-polls.ts";
 export { type FoundRecord, SpaceRecords } from "./space-records.ts";
@@ -218,6 +230,6 @@ export type { Range, Sort } from "./tree.ts";
 export { type DecimalMark, Unit } from "./unit.ts";
 export { type Check, Unproved } from "./unproved.ts";
 export { type Learnt, Verifier } from "./verifier.ts";
-export type { Collection } from "./volley.ts";
+export type { Collection, RentOperation } from "./volley.ts";
 export { asMoved } from "./voter.ts";
 export { concat, decode, equal, fromHex, Malformed, toHex } from "./wire.ts";

@@ -1,6 +1,8 @@
 /** A member's actions, from signing until their fate is proved. */
+
 import { accessOf, hasKey } from "./access.ts";
 import { Action, actionId, Operation } from "./actions.ts";
+import type { Bill } from "./billing.ts";
 import { inVersion3 } from "./book.ts";
 import { startOfMonth } from "./calendar.ts";
 import { claimCodeIn } from "./claims.ts";
@@ -253,6 +255,11 @@ export class Outbox {
 
   /** The same for changes of different rents. None does more if it is repeated. */
   changeRents(all: readonly RentOperation[], onEach?: (one: Collected<RentOperation>) => void) {
+    return this.#volley(all, onEach);
+  }
+
+  /** The same for what `billingOf` has left. The ledger takes each invoice once. */
+  bill(all: readonly Bill[], onEach?: (one: Collected<Bill>) => void) {
     return this.#volley(all, onEach);
   }
 

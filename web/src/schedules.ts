@@ -151,15 +151,17 @@ export class Schedules {
     );
     const legs = rows.map(({ payer = owner, hold }) => ({ payer: whole(payer, "an account"), hold }));
     const isLong = rows.length > SHORT_ROWS && legs.every(({ payer, hold }) => payer === owner && !hold);
+    const known = await this.#termsOf(owner, name);
+    // It would be paid at once, and that is most likely a mistyped year. Yesterday in UTC may be the device's today.
+    if (!known && firstDay > 0n && firstDay < utcDayAt((await this.lists.own()).time) - 1n)
+      throw new RangeError("its first day is past. To pay at once, give none");
     const schedule = {
       owner,
       run: run.id,
       firstDay,
       lastDay:
         lastDay ?? legs.reduce((last, { hold }) => (hold && hold.lastDay < last ? hold.lastDay : last), LAST_DAY),
-      secret:
-        (await this.#termsOf(owner, name))?.secret ??
-        (crypto.getRandomValues(new BigUint64Array(1))[0] as bigint) >> 1n,
+      secret: known?.secret ?? (crypto.getRandomValues(new BigUint64Array(1))[0] as bigint) >> 1n,
       legs: isLong ? [] : legs,
     };
     const all = run.batches.map((index) => ({ kind: "proposeSchedule", schedule, batch: run.batch(index) }) as const);
@@ -168,14 +170,14 @@ export class Schedules {
   }
 
   /**
-   * What anybody can do now: batches to send, lapsed schedules to clear away, and lapsed credits to return. `stuck` are those that are due and
+   * What anybody can do now: batches to send, lapsed schedules to clear away, and its own lapsed credits to return. `stuck` are those that are due and
    * approved, but that the account cannot pay in full just now.
    */
   async due(): Promise<{ operations: ScheduleOperation[]; stuck: OpenSchedule[] }> {
     const { account } = this.lists;
     const { value: own, time } = await this.lists.own();
     const [today, access] = [utcDayAt(time), own && accessOf(own, time)];
-    const lapsed = (await this.escrows()).filter(({ terms }) => terms.lastDay < today);
+    const lapsed = (await this.escrows()).filter(({ payer, terms }) => payer === account && terms.lastDay < today);
     const operations: ScheduleOperation[] = lapsed.map((escrow) => payOut(account, escrow, "return"));
     const stuck = [];
     let funds = own && access && !own.frozen && !isLocked(access) ? spendable(own) : 0n;

@@ -2,10 +2,11 @@
 import type { RegisterRow } from "./register.ts";
 import { type Row, RowReference } from "./row.ts";
 import { PersonsName } from "./run-id.ts";
+import { sharesOf } from "./shares.ts";
 import { ACCOUNT_FORM, accountIn, demand, intact, textIn } from "./sheet/cells.ts";
 import { headingsIn, type SheetKind } from "./sheet/headings.ts";
-import { type Dialect, readSheet } from "./sheet/reader.ts";
-import type { Unit } from "./unit.ts";
+import { type Dialect, readSheet, type SheetRow } from "./sheet/reader.ts";
+import { Unit } from "./unit.ts";
 
 export type { Dialect };
 
@@ -40,22 +41,52 @@ const people = (unit: Unit): SheetKind<"name" | "firstname" | "surname" | "balan
   summed: "balance",
 });
 
+/** A row of payments without its amount. */
+function payeeIn({ cell, value }: SheetRow<"account" | "reference" | "paid by" | "held">): Omit<Row, "amount"> {
+  const recipient = accountIn(value("account"));
+  demand(
+    !ACCOUNT_FORM.test(value("paid by")) && !/^(yes|y|true|1)$/i.test(value("held")),
+    "it names its payer or is held, so it is for 'commons schedule add'",
+  );
+  const reference = textIn(cell("reference"), "reference").normalize("NFC");
+  if (!reference) return { recipient };
+  RowReference.encode(reference);
+  return { recipient, reference };
+}
+
 /** It fails with a `RangeError` that names the line and what to do. */
 export async function rowsOfSheet(file: Uint8Array, unit: Unit, dialect: Dialect = {}): Promise<Row[]> {
-  const rows = await readSheet(file, payments(unit), unit, dialect, ({ cell, value, amount: amountIn }) => {
-    const [recipient, amount] = [accountIn(value("account")), amountIn("credits")];
-    demand(
-      !ACCOUNT_FORM.test(value("paid by")) && !/^(yes|y|true|1)$/i.test(value("held")),
-      "it names its payer or is held, so it is for 'commons schedule add'",
-    );
-    demand(amount > 0n, "a transfer moves at least one credit");
-    const reference = textIn(cell("reference"), "reference").normalize("NFC");
-    if (!reference) return { recipient, amount };
-    RowReference.encode(reference);
-    return { recipient, amount, reference };
+  const rows = await readSheet(file, payments(unit), unit, dialect, (row) => {
+    const paid = { ...payeeIn(row), amount: row.amount("credits") };
+    demand(paid.amount > 0n, "a transfer moves at least one credit");
+    return paid;
   });
   demand(rows.length > 0, "the file has no rows");
   return rows;
+}
+
+const WEIGHTS = new Unit("weight", "weight", "", 6);
+
+/** Payments that add up to the total, by the sheet's weights. A row whose share is nothing is left out. */
+export async function sharesOfSheet(file: Uint8Array, total: bigint, dialect: Dialect = {}): Promise<Row[]> {
+  const { account, credits: _, ...optional } = payments(WEIGHTS).columns;
+  const weighted: SheetKind<"account" | "weight" | keyof typeof optional> = {
+    columns: { account, weight: { otherHeadings: ["weights", "hours", "shares", "area", "patronage"] }, ...optional },
+    key: { column: "account", form: ACCOUNT_FORM },
+    summed: "weight",
+  };
+  const rows = await readSheet(file, weighted, WEIGHTS, dialect, (row) => {
+    const weight = row.amountOrZero("weight");
+    demand(weight >= 0n, "a weight is not negative");
+    return { payee: payeeIn(row), weight };
+  });
+  const shares = sharesOf(
+    total,
+    rows.map(({ weight }) => weight),
+  );
+  return rows
+    .map(({ payee }, place) => ({ ...payee, amount: shares[place] as bigint }))
+    .filter(({ amount }) => amount > 0n);
 }
 
 /** No heading is the very name of the first column, so that a register's own "account" beside the ledger's is refused, and not preferred. */
@@ -82,6 +113,22 @@ export async function rentsOfSheet(file: Uint8Array, unit: Unit, dialect: Dialec
   return rows.filter(({ amount }) => amount > 0n);
 }
 
+/** Who has which account, by a sheet that never leaves this device, such as a register that has been given its accounts. */
+export async function namesOfSheet(file: Uint8Array, dialect: Dialect = {}): Promise<Map<bigint, string>> {
+  const { name, firstname, surname } = people(Unit.CREDITS).columns;
+  const kind: SheetKind<"ledger account" | "name" | "firstname" | "surname"> = {
+    columns: { "ledger account": rentRoll(Unit.CREDITS).columns["ledger account"], name, firstname, surname },
+    key: { column: "ledger account", form: ACCOUNT_FORM },
+  };
+  const names = new Map<bigint, string>();
+  await readSheet(file, kind, Unit.CREDITS, dialect, (row) => {
+    const [account, whole] = [accountIn(row.value("ledger account")), nameIn(row)];
+    demand((names.get(account) ?? whole) === whole, "an earlier row has another name for that account");
+    names.set(account, whole);
+  });
+  return names;
+}
+
 /** With all of its columns, since a mail merge needs people's addresses too. */
 export interface RegisterSheet {
   readonly headings: readonly string[];
@@ -94,8 +141,8 @@ export async function registerOfSheet(file: Uint8Array, unit: Unit, dialect: Dia
   const rows = await readSheet(file, people(unit), unit, dialect, (row) => {
     headings = row.headings.map(intact);
     const cells = headings.map((_, place) => intact(row.cells[place] ?? ""));
-    const text = (column: "name" | "firstname" | "surname") => textIn(row.cell(column), column);
-    const name = wholeName(text("firstname"), text("name"), text("surname"));
+    const name = nameIn(row);
+    PersonsName.encode(name);
     const [balance, creditLimit] = [row.amountOrZero("balance"), row.amountOrZero("limit")];
     demand(creditLimit >= 0n, "a credit limit is written without a minus");
     demand(
@@ -111,12 +158,13 @@ export async function registerOfSheet(file: Uint8Array, unit: Unit, dialect: Dia
 
 const wordsOf = (name: string) => ` ${name.toLowerCase().replaceAll(",", " ")} `;
 
-function wholeName(first: string, name: string, last: string): string {
+function nameIn(row: SheetRow<"name" | "firstname" | "surname">): string {
+  const text = (column: "name" | "firstname" | "surname") => textIn(row.cell(column), column);
+  const [first, name, last] = [text("firstname"), text("name"), text("surname")];
   const holds = (part: string) => wordsOf(name).includes(wordsOf(part));
   const whole = `${holds(first) && name !== first ? "" : first} ${name} ${holds(last) ? "" : last}`
     .trim()
     .normalize("NFC");
   demand(/\p{L}/u.test(whole), "it has no name");
-  PersonsName.encode(whole);
   return whole;
 }

@@ -98,6 +98,7 @@ export const asMoved = ({ votes }: Access, asked: Motion): Motion =>
 
 function haveSameTerms(one: Mandate, other: Mandate): boolean {
   if (one.kind === "departure") return other.kind === "departure" && one.coop === other.coop;
+  if (one.kind === "reader") return other.kind === "reader" && one.reader === other.reader;
   if (one.kind === "allowance")
     return (
       other.kind === "allowance" &&

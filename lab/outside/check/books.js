@@ -1,5 +1,6 @@
 // Every account's lines, worked out from the final order alone.
 import { BOUNCED, ISSUED, NONE, NO_LINES, PAID, RECEIVED, UNMOVED, extended } from '../protocol/lines.js';
+import { rowsOf } from '../protocol/proofs.js';
 
 const [DONE, PAYER_SHORT] = [0, 62];
 
@@ -10,8 +11,9 @@ export class Books {
     for (const { action, verdict, created, position, payments, block: { time } } of order) {
       const { signer, number, operation } = action;
       this.#enter({ position, time }, creditOf(action, created) || (verdict === DONE && openingBalanceOf(action, created - 1)), verdict === DONE, { signer, numberPlusOne: number + 1, verdict });
-      for (const [row, { position, verdict }] of payments.entries()) {
-        this.#enter({ position, time }, { payer: signer, reference: operation.name, ...operation.rows[row] }, verdict === DONE, {});
+      for (const [place, row] of (payments.length > 0 ? rowsOf(action) : []).entries()) {
+        const [{ position, verdict }, reference] = [payments[place], row.reference ?? operation.name];
+        this.#enter({ position, time }, row.hold ? { ...row, reference: `${reference} (held)`, only: row.payer } : { ...row, reference }, verdict === DONE, {});
       }
     }
   }
@@ -30,7 +32,7 @@ export class Books {
   }
 
   #enter(place, credit, isDone, { signer, ...signed }) {
-    const parties = isDone && credit ? [signer, credit.payer, credit.recipient] : signed.verdict === PAYER_SHORT ? [signer, credit?.payer] : [signer];
+    const parties = isDone && credit ? [signer, ...('only' in credit ? [credit.only] : [credit.payer, credit.recipient])] : signed.verdict === PAYER_SHORT ? [signer, credit?.payer] : [signer];
     for (const account of new Set(parties.filter((party) => party !== undefined))) {
       const line = { ...place, ...(account === signer ? signed : { numberPlusOne: 0 }), ...flowOf(account, credit, isDone, signer) };
       this.#of(account).push({ line, chain: extended(this.#of(account).at(-1)?.chain ?? NO_LINES, line) });
@@ -38,7 +40,7 @@ export class Books {
   }
 }
 
-/** Issued credits have no payer. */
+/** Issued credits have no payer. Those that go into escrow or come out of it concern `only` one of the two. */
 function creditOf({ signer, operation }, created) {
   const { kind, payer, recipient, amount, reference, name, change } = operation;
   if (kind === 'transfer' || kind === 'payRequest') return { payer: signer, recipient, amount, reference };
@@ -47,6 +49,11 @@ function creditOf({ signer, operation }, created) {
   if (kind === 'payFrom') return { payer, recipient, amount, reference };
   if (kind === 'payDebt') return { payer, recipient: operation.debt.creditor, amount, reference: operation.debt.name };
   if (kind === 'collect') return { payer, recipient, amount, reference: name };
+  if (kind === 'settleEscrow') {
+    const { escrow, releases, amount } = operation.payout;
+    const [from, to] = releases ? [escrow.payer, escrow.recipient] : [escrow.recipient, escrow.payer];
+    return { payer: from, recipient: to, only: to, amount, reference: `${escrow.reference || escrow.name} (${releases ? 'released' : 'returned'})` };
+  }
   return kind === 'enact' && change.kind === 'issue' && { recipient: change.recipient, amount: change.amount, reference: '' };
 }
 
@@ -56,7 +63,7 @@ function openingBalanceOf({ signer, operation: { kind, balance, reference } }, o
 }
 
 function flowOf(account, credit, isDone, signer) {
-  if (!credit) return { flow: NONE };
+  if (!credit || (credit.only ?? account) !== account) return { flow: NONE };
   const { payer, recipient, amount, reference } = credit;
   if (payer === undefined) return isDone && account === recipient ? { flow: ISSUED, counterparty: signer, amount, reference } : { flow: NONE };
   if (account !== payer && account !== recipient) return { flow: NONE };

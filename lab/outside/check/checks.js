@@ -81,7 +81,7 @@ export const checks = {
     const positions = new Map();
     for (const { action, payments } of history.order) {
       for (const [place, { position }] of payments.entries()) {
-        const row = `row ${action.operation.index * BATCH_ROWS + place} of "${folded(action.operation.name)}" by account ${action.signer}`;
+        const row = `row ${action.operation.index * BATCH_ROWS + place} of "${folded(action.operation.name)}" by account ${action.operation.schedule?.owner ?? action.signer}`;
         if (positions.has(row)) yield { row, positions: [positions.get(row), position] };
         positions.set(row, position);
       }

@@ -158,10 +158,15 @@ export const encodeRow = (recipient, amount, reference) => join(varint(recipient
 export const payment = (payer, name, row, ...fields) => join(octet(3), varint(payer), text(name), varint(row), encodeRow(...fields));
 
 /** What takes the positions after an action's own, encoded. */
-export function paymentsOf({ signer, operation: { kind, name, index, rows } }, verdict) {
-  if (kind !== 'payBatch' || verdict !== 0) return [];
-  return rows.map(({ recipient, amount, reference }, place) => payment(signer, name, index * BATCH_ROWS + place, recipient, amount, reference));
+export function paymentsOf(action, verdict) {
+  const { kind, name, index } = action.operation;
+  if (!['payBatch', 'sendSchedule'].includes(kind) || verdict !== 0) return [];
+  return rowsOf(action).map(({ payer, recipient, amount, reference, hold }, place) =>
+    join(octet(hold ? 5 : 3), payment(payer, name, index * BATCH_ROWS + place, recipient, amount, reference).subarray(1)));
 }
+
+/** A batch's rows, each with its payer, and its terms if it is held. */
+export const rowsOf = ({ signer, operation: { schedule, rows } }) => rows.map((row, place) => ({ payer: schedule?.owner ?? signer, ...schedule?.legs[place], ...row }));
 
 function saltOfRow(batch, row) {
   const salt = fromHex(sha256(fromHex(sha256(batch)), varint(row))).subarray(0, 8);

@@ -57,6 +57,7 @@ const mandate = (r) =>
     3: () => ({ kind: 'monthly', key: r.hex(), name: r.text(), recipient: r.varint(), amount: r.varint(), nextMonth: r.varint(), isHeld: true }),
     5: () => ({ kind: 'allowance', key: r.hex(), name: r.text(), bookkeeper: r.varint(), credits: r.varint(), month: r.varint(), spent: r.varint() }),
     6: () => ({ kind: 'departure', key: r.hex(), name: 'departure', coop: r.varint() - 1 }),
+    7: (key = r.hex(), reader = r.varint()) => ({ kind: 'reader', key, reader, name: `reader ${reader}` }),
   });
 
 export const DEEDS = ['bill', 'accept', 'decline', 'forgive', 'refund'];
@@ -82,6 +83,21 @@ export const WRITES = ['expect', 'delete', 'put'];
 const recordWrite = (r, kind = WRITES[r.octet()]) => ({ kind, key: r.text(), expected: r.varint(), content: kind === 'put' && content(r) });
 export const spaceRecord = (r) => ({ version: r.varint(), owner: r.varint(), fee: r.optional(fee), puts: r.varint(), ...content(r) });
 
+const batch = (r) => ({
+  name: r.text(), rowCount: r.varint(), root: r.hex(), index: r.varint(), path: r.list(hash),
+  rows: r.list(() => {
+    const [recipient, amount] = [r.varint(), r.varint()];
+    return amount ? { recipient, amount } : { recipient, amount: r.varint(), reference: r.text() };
+  }),
+});
+const holding = (r) => ({ lastDay: r.varint(), arbiter: r.optional(number) });
+const schedule = (r) => r.withBytes(() => ({
+  owner: r.varint(), name: r.text(), rowCount: r.varint(), root: r.hex(), firstDay: r.varint(), lastDay: r.varint(), secret: r.varint(),
+  legs: r.list(() => ({ payer: r.varint(), hold: r.optional(holding) })),
+}));
+const escrow = (r) => ({ name: r.text(), row: r.varint(), payer: r.varint(), recipient: r.varint(), amount: r.varint(), reference: r.text(), hold: holding(r), secret: r.varint() });
+const payout = (r) => ({ escrow: escrow(r), releases: r.flag(), amount: r.varint() });
+
 const motion = (r) =>
   oneOf(r, {
     0: () => ({ kind: 'withdraw' }),
@@ -97,6 +113,7 @@ const motion = (r) =>
     10: () => ({ kind: 'bylaws', bylaws: r.optional(bylaws) }),
     11: () => ({ kind: 'lapse', steward: r.varint() }),
     12: () => ({ kind: 'payDebt', debt: debt(r), paid: r.varint(), amount: r.varint() }),
+    14: () => ({ kind: 'escrow', payout: payout(r) }),
   });
 
 const post = (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), previousPlusOne: r.varint(), bodyHash: r.hex() });
@@ -133,13 +150,12 @@ const operation = (r) =>
     114: () => ({ kind: 'setCard', name: r.text(), contact: r.text() }),
     50: () => ({ kind: 'withdrawApproval', proposal: r.varint() }),
     51: () => ({ kind: 'move', address: r.text() }),
-    17: () => ({
-      kind: 'payBatch', name: r.text(), rowCount: r.varint(), root: r.hex(), index: r.varint(), path: r.list(hash),
-      rows: r.list(() => {
-        const [recipient, amount] = [r.varint(), r.varint()];
-        return amount ? { recipient, amount } : { recipient, amount: r.varint(), reference: r.text() };
-      }),
-    }),
+    17: () => ({ kind: 'payBatch', ...batch(r) }),
+    104: () => ({ kind: 'proposeSchedule', schedule: schedule(r), ...batch(r) }),
+    105: () => ({ kind: 'approveSchedule', account: r.varint(), schedule: schedule(r), credits: r.varint() }),
+    106: () => ({ kind: 'cancelSchedule', account: r.varint(), schedule: schedule(r) }),
+    107: () => ({ kind: 'sendSchedule', schedule: schedule(r), ...batch(r) }),
+    108: () => ({ kind: 'settleEscrow', account: r.varint(), payout: payout(r) }),
     90: () => ({ kind: 'nameReader', reader: r.varint(), mayRead: r.flag() }),
     30: () => ({ kind: 'addKey', key: r.hex(), possession: r.hex(64) }),
     31: () => ({ kind: 'vote', account: r.varint(), motion: motion(r) }),

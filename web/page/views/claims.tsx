@@ -21,6 +21,7 @@ import type { Governed, Session } from "../session.ts";
 import { knownUnit } from "../unit.ts";
 import { claimChangeWords, claimWords, credits, sentence } from "../words.ts";
 import { Code } from "./codes.tsx";
+import { SendInvoiceSheet } from "./invoice-sheet.tsx";
 import { reviewTreasurysDebt } from "./invoices.tsx";
 import { PayeeName, payeeOf, Who } from "./payee.tsx";
 import { reviewDue } from "./payment.tsx";
@@ -103,6 +104,7 @@ export function ClaimLists(party: Governed) {
         </Folded>
       )}
       <SendInvoice {...party} />
+      {party.session.connection.hasDebts && <SendInvoiceSheet {...party} />}
       {party.record.isCreditor && (
         <Folded summary="Your invoices that have ended">
           <Settled {...party} />

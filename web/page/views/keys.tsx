@@ -1,9 +1,10 @@
 /** Who may act for the member's account, and the accounts that the member is a guardian or an officer of. */
-import { accountName, equal, parseAccountName, sorts, toHex, votingKey } from "../../src/index.ts";
+import { accountName, equal, hasReader, parseAccountName, sorts, toHex, votingKey } from "../../src/index.ts";
 import { Card, Field, type Fields, Form, useLoaded, useWatched } from "../parts.tsx";
 import type { Governed, Session } from "../session.ts";
 import { credits, keyWords, NO_TRUSTEE } from "../words.ts";
 import { AccountRoll } from "./account-roll.tsx";
+import { Books } from "./books.tsx";
 import { VoteButton } from "./change.tsx";
 import { ClaimLists } from "./claims.tsx";
 import { OpenLink } from "./codes.tsx";
@@ -12,7 +13,7 @@ import { GiveAllowance, PayInvoice } from "./invoices.tsx";
 import { MakeSpareKey, TakeOver } from "./key-file.tsx";
 import { MandateList, SetUpMonthly } from "./mandates.tsx";
 import { AskToLeave } from "./membership.tsx";
-import { Readers } from "./readers.tsx";
+import { NameTreasurysReader, Readers } from "./readers.tsx";
 import { RentTerms } from "./rent-terms.tsx";
 import { ApproveRun } from "./runs.tsx";
 import { ScheduleLists } from "./schedules.tsx";
@@ -116,7 +117,13 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
   const voting = named && session.access && votingKey(session.access, named.key);
   return (
     <Card title={`${access.board.areOfficers ? "Treasury" : "In your care:"} ${accountName(account)}`}>
-      {!isTrustee && <p class="notice">You have no vote on it any more.</p>}
+      {!isTrustee && (
+        <p class="notice">
+          {hasReader(access, session.account)
+            ? "You may read it, and have no vote."
+            : "You have no vote on it any more."}
+        </p>
+      )}
       {voting && !equal(voting, session.key.publicKey) && (
         <p class="notice">
           Only your device {keyWords(voting)} can vote here. If you no longer use it, remove it under “Your devices”:
@@ -137,6 +144,7 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
           {treasury.session.connection.hasDebts && <ScheduleLists {...treasury} />}
           <SetUpMonthly {...treasury} />
           <GiveAllowance {...treasury} />
+          {treasury.session.connection.hasDebts && <NameTreasurysReader {...treasury} />}
           <ClaimLists {...treasury} />
           {treasury.session.connection.hasDebts && <RentTerms {...treasury} />}
           <AskToLeave {...treasury} />
@@ -147,6 +155,7 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
           </details>
         </>
       )}
+      {treasury && <Books session={session} account={account} />}
       {hide}
     </Card>
   );
@@ -155,13 +164,13 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
 function AddWard({ session }: { session: Session }) {
   const add = async (field: Fields) => {
     const { account, access } = await session.readAccess(parseAccountName(field("account")));
-    if (session.voterIn(access) === undefined) throw new RangeError(NO_TRUSTEE);
+    if (session.voterIn(access) === undefined && !hasReader(access, session.account)) throw new RangeError(NO_TRUSTEE);
     session.wards.add(account);
   };
   return (
     <Card title="Are you a guardian or an officer?">
       <Form button="Show it" quiet onSubmit={add}>
-        <Field label="Of which account" name="account" />
+        <Field label="Of which account" name="account" hint="Or a treasury that has named you as its reader." />
       </Form>
       <AccountRoll
         session={session}

@@ -1,5 +1,5 @@
 /** Asks before a rent's terms are changed, and has the forms with which a landlord begins. */
-import { type Signal, signal } from "@preact/signals";
+import { signal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import {
   accountName,
@@ -17,12 +17,11 @@ import { amountOf, Choice, Field, type Fields, Folded } from "../parts.tsx";
 import { dayIn, rentChangeWords, rentRefusal } from "../rent-words.ts";
 import type { Governed, Session } from "../session.ts";
 import { rentsIn } from "../sheet.ts";
-import { counted, credits, figure, sentence } from "../words.ts";
+import { counted, credits, sentence } from "../words.ts";
 import { reviewClaimChange } from "./claims.tsx";
 import { PayeeName, payeeOf } from "./payee.tsx";
-import { SheetField } from "./sheet-field.tsx";
+import { Progress, requireAllHold, SheetField } from "./sheet-field.tsx";
 
-const NAMED_FAILURES = 5;
 export const DAY_HINT = "Such as 2027-05-01.";
 
 const CONSEQUENCES: Record<RentChange["deed"], string> = {
@@ -90,13 +89,6 @@ const SHEETS_DEEDS: Record<string, "offer" | "amend"> = {
   "Changes running rents": "amend",
 };
 
-const Progress = ({ answered, count }: { answered: Signal<number>; count: number }) =>
-  answered.value > 0 ? (
-    <p class="notice waiting">
-      {figure(answered.value)} of {figure(count)} have their answer. It is safe to send the sheet again.
-    </p>
-  ) : null;
-
 const sumUp = (rows: readonly { amount: bigint }[]) =>
   `${counted(rows.length, "rent")}, of ${credits(rows.reduce((sum, { amount }) => sum + amount, 0n))} a month in all`;
 
@@ -110,17 +102,10 @@ async function reviewSheet({ session, account }: Governed, field: Fields, data: 
     says: [<Progress key="progress" answered={answered} count={all.length} />, CONSEQUENCES[deed]],
     button: "Yes, send them",
     async act() {
-      const failures = (await session.outbox.changeRents(all, () => answered.value++)).flatMap(({ rent, fate }) => {
-        const verdict = fate.kind === "receipted" ? fate.entry.receipt.inclusion.outcome.verdict : undefined;
-        if (verdict === "done" || verdict === "claim exists") return [];
-        return `${accountName(rent.change.party)}: ${verdict ? rentRefusal(verdict) : "It has no receipt."}`;
-      });
+      const results = await session.outbox.changeRents(all, () => answered.value++);
       answered.value = 0;
       session.refresh().catch(() => {});
-      if (failures.length > 0)
-        throw new Error(
-          `${figure(all.length - failures.length)} of ${figure(all.length)} hold. ${failures.slice(0, NAMED_FAILURES).join(" ")}`,
-        );
+      requireAllHold(results, (verdict) => verdict !== "done" && verdict !== "claim exists" && rentRefusal(verdict));
     },
   };
 }

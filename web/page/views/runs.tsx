@@ -39,15 +39,11 @@ import {
 import { reviewChange } from "./change.tsx";
 import { Who } from "./payee.tsx";
 import { runWarnings } from "./run-warnings.tsx";
-import { SheetField } from "./sheet-field.tsx";
+import { PaymentsField } from "./sheet-field.tsx";
 
 const MAX_SHOWN_ROWS = 500;
 
 function RunFields() {
-  const sumUp = async (data: FormData) => {
-    const rows = await rowsIn(data);
-    return `The file has ${counted(rows.length, "row")}, of ${credits(totalOf(rows))} in all.`;
-  };
   return (
     <>
       <Field
@@ -55,11 +51,7 @@ function RunFields() {
         name="name"
         hint="Such as Wages, May 2027. Each name is paid once. Operators can read it, and the rows' references."
       />
-      <SheetField
-        label="Its rows"
-        hint="A CSV or xlsx file with the columns account and amount. If they hold formulas, use CSV."
-        sumUp={sumUp}
-      />
+      <PaymentsField label="Its rows" />
     </>
   );
 }

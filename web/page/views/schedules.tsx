@@ -18,13 +18,13 @@ import { amountOf, Field, type Fields, Folded, LongList, useWatched } from "../p
 import { dayIn } from "../rent-words.ts";
 import { daysWords, escrowWords, holdWords } from "../schedule-words.ts";
 import type { Governed } from "../session.ts";
-import { rowsIn, totalOf } from "../sheet.ts";
+import { rowsIn } from "../sheet.ts";
 import { knownUnit } from "../unit.ts";
-import { counted, credits, sentence } from "../words.ts";
+import { counted, sentence } from "../words.ts";
 import { Who } from "./payee.tsx";
 import { DAY_HINT } from "./rent-changes.tsx";
 import { reviewApproval, reviewPayout, reviewProposal, reviewSending } from "./schedule-steps.tsx";
-import { SheetField } from "./sheet-field.tsx";
+import { PaymentsField } from "./sheet-field.tsx";
 
 /** A change of the account's tree is seen at once. This is for a read that failed. */
 const REFRESH_MILLIS = 60_000;
@@ -147,10 +147,6 @@ function NewSchedule(own: Governed) {
     const inReturn = field("back") ? [{ payer: other, recipient: own.account, amount: amountOf(field("back")) }] : [];
     return reviewProposal(own, draftOf(field, [{ recipient: other, amount: amountOf(field("amount")) }], inReturn));
   };
-  const sumUp = async (data: FormData) => {
-    const rows = await rowsIn(data);
-    return `The file has ${counted(rows.length, "row")}, of ${credits(totalOf(rows))} in all.`;
-  };
   return (
     <>
       <Folded summary="Schedule a payment, a swap or a deposit">
@@ -169,11 +165,7 @@ function NewSchedule(own: Governed) {
           quiet
           review={async (field, data) => reviewProposal(own, draftOf(field, await rowsIn(data)))}
         >
-          <SheetField
-            label="The schedule's rows"
-            hint="A CSV or xlsx file with the columns account and amount."
-            sumUp={sumUp}
-          />
+          <PaymentsField label="The schedule's rows" />
           <Terms />
         </ConfirmedForm>
       </Folded>

@@ -1,15 +1,23 @@
-import { useSignal } from "@preact/signals";
-import { Choice, FileField } from "../parts.tsx";
-import { DECIMAL_MARKS, ENCODINGS } from "../sheet.ts";
+import { type Signal, useSignal } from "@preact/signals";
+import type { ComponentChildren } from "preact";
+import { accountName, type Bill, type Collected, type RentOperation, type Verdict } from "../../src/index.ts";
+import { Choice, Field, FileField } from "../parts.tsx";
+import { DECIMAL_MARKS, ENCODINGS, rowsIn, totalOf } from "../sheet.ts";
+import { counted, credits, figure } from "../words.ts";
+
+const NAMED_FAILURES = 5;
 
 interface Props {
   readonly label: string;
   readonly hint: string;
   readonly sumUp: (data: FormData) => Promise<string>;
+  readonly optional?: boolean;
+  /** Fields that bear on how it is read. */
+  readonly children?: ComponentChildren;
 }
 
 /** It shows what the page makes of the file before anything is signed. If that fails, it asks what the file may leave open. */
-export function SheetField({ label, hint, sumUp }: Props) {
+export function SheetField({ label, hint, sumUp, optional = false, children }: Props) {
   const summary = useSignal("");
   const asks = useSignal(false);
   const clear = () => {
@@ -31,7 +39,8 @@ export function SheetField({ label, hint, sumUp }: Props) {
   return (
     <>
       <div onChange={(event) => read(event.target as HTMLInputElement)}>
-        <FileField label={label} name="sheet" hint={hint} />
+        <FileField label={label} name="sheet" hint={hint} optional={optional} />
+        {children}
         {asks.value && (
           <>
             <Choice label="The file was saved as" name="encoding" options={Object.keys(ENCODINGS)} />
@@ -42,4 +51,48 @@ export function SheetField({ label, hint, sumUp }: Props) {
       <p aria-live="polite">{summary.value}</p>
     </>
   );
+}
+
+async function sumUpPayments(data: FormData): Promise<string> {
+  const rows = await rowsIn(data);
+  return `The file has ${counted(rows.length, "row")}, of ${credits(totalOf(rows))} in all.`;
+}
+
+/** A sheet of amounts, or of weights by which a total is shared. `rowsIn` reads it. */
+export const PaymentsField = ({ label }: { label: string }) => (
+  <SheetField
+    label={label}
+    hint="A CSV or xlsx file with the columns account and amount. If they hold formulas, use CSV."
+    sumUp={sumUpPayments}
+  >
+    <Field
+      label="A total to share"
+      name="total"
+      numeric
+      optional
+      hint="It is divided exactly by the column weight, hours, shares, area or patronage."
+    />
+  </SheetField>
+);
+
+export const Progress = ({ answered, count }: { answered: Signal<number>; count: number }) =>
+  answered.value > 0 ? (
+    <p class="notice waiting">
+      {figure(answered.value)} of {figure(count)} have their answer. It is safe to send the sheet again.
+    </p>
+  ) : null;
+
+/** Of a sheet that has one action for each row. */
+export function requireAllHold(
+  results: readonly Collected<RentOperation | Bill>[],
+  whyNot: (verdict: Verdict) => string | false,
+): void {
+  const failures = results.flatMap(({ rent: { change }, fate }) => {
+    const why = fate.kind === "receipted" ? whyNot(fate.entry.receipt.inclusion.outcome.verdict) : "It has no receipt.";
+    return why ? `${accountName(change.party as bigint)}: ${why}` : [];
+  });
+  if (failures.length > 0)
+    throw new Error(
+      `${figure(results.length - failures.length)} of ${figure(results.length)} hold. ${failures.slice(0, NAMED_FAILURES).join(" ")}`,
+    );
 }

@@ -16,6 +16,7 @@ import {
 import { Card, download, Field, type Fields, Form, POLL_MILLIS, useEvery } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { amountFigure, complaint, counted, credits, figure, when } from "../words.ts";
+import { Books } from "./books.tsx";
 import { Who } from "./payee.tsx";
 import { LineReference, RenewalIfLocked } from "./reference.tsx";
 
@@ -60,6 +61,7 @@ export function Statement({ session }: { session: Session }) {
               </div>
             </Form>
           </details>
+          <Books session={session} account={session.account} />
           <Newest session={session} sought={sought.value} />
         </>
       )}

@@ -15,7 +15,7 @@ export interface SheetKind<Name extends string> {
   /** Tells a row from a title or a total. Without one, any text could be a row. */
   readonly key?: { readonly column: NoInfer<Name>; readonly form: RegExp };
   /** Its total is checked, if the sheet gives one. */
-  readonly summed: NoInfer<Name>;
+  readonly summed?: NoInfer<Name>;
 }
 
 /** "Account No." and "account_no" are one heading. */

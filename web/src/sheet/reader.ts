@@ -171,11 +171,11 @@ class Body<Name extends string> {
     this.#strays = new StrayRows(header, this.#placeOf(requiredOf(kind)[0]?.[0] as Name), this.#placeOf(kind.summed));
   }
 
-  #placeOf(column: Name): number {
-    return this.#places.get(column) ?? -1;
+  #placeOf(column: Name | undefined): number {
+    return column === undefined ? -1 : (this.#places.get(column) ?? -1);
   }
 
-  cell({ cells }: SheetLine, column: Name): string {
+  cell({ cells }: SheetLine, column: Name | undefined): string {
     return cells[this.#placeOf(column)] ?? "";
   }
 
@@ -279,7 +279,7 @@ class Body<Name extends string> {
     if (line.cells.length === named.length && line.cells.every((cell, place) => cell === named[place])) return false;
     if (this.grid.separator) this.#checkCuts(line, this.grid.separator);
     const summed = this.cell(line, this.kind.summed);
-    const amount = summed ? this.rowOf(line).amountOrZero(this.kind.summed) : undefined;
+    const amount = summed && this.kind.summed ? this.rowOf(line).amountOrZero(this.kind.summed) : undefined;
     if (!this.#isTotal(line)) {
       demand(!line.isHidden, "it is hidden, as by a filter: show the row, or delete it");
       if (!this.kind.key) {

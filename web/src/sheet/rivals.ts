@@ -25,7 +25,7 @@ export class RivalColumns {
 
   /** @param amounts the place of the column that is read, or -1 */
   constructor(
-    { columns, key, summed }: SheetKind<string>,
+    { columns, key, summed = "" }: SheetKind<string>,
     private readonly header: SheetLine,
     private readonly amounts: number,
   ) {

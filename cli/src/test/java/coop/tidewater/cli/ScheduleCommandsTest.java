@@ -39,6 +39,15 @@ class ScheduleCommandsTest {
                     .contains("From its first day");
             assertThat(network.succeeds("schedule send --as shop")).contains("Nothing that is approved is due");
 
+            assertThat(network.fails("schedule add bob 1 --run Early --on " + PAYDAY.minusYears(1) + " --as alice"))
+                    .contains("is past");
+            network.succeeds("claim invoice alice Bonus 1 --as bob");
+            Files.writeString(folder.resolve("bonus.csv"), "account,credits,reference\n#1-95,2,Bonus\n");
+            assertThat(network.fails("schedule add @bonus.csv --run Bonus --as alice"))
+                    .contains("row 1 stops them all");
+            network.succeeds("schedule cancel Bonus --as alice");
+            network.succeeds("claim decline bob Bonus --as alice");
+
             assertThat(network.fails("pay @swap.csv --as alice")).contains("schedule add");
             assertThat(network.succeeds("schedule add @swap.csv --run Swap --as alice"))
                     .contains("waits for the others");

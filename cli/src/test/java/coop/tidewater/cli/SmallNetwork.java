@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
 
 /** The network of {@code commons up} inside the test's own process, and the commands to use it. */
 final class SmallNetwork implements AutoCloseable {
-    private static final String WALLET = "net";
+    static final String WALLET = "net";
 
     final Path folder;
     /** Those of node 0, which tests may stop and change. */

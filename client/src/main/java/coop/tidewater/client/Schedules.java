@@ -6,6 +6,7 @@ import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.RunId;
+import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.schedule.Escrow;
@@ -73,7 +74,7 @@ public final class Schedules {
     /**
      * What anybody can do now.
      *
-     * @param operations batches to send, lapsed schedules to clear away, and lapsed credits to return
+     * @param operations batches to send, lapsed schedules to clear away, and its own lapsed credits to return
      * @param stuck those that are due and approved, but that the account cannot pay in full just now
      */
     public record Agenda(List<Operation.OfSchedule> operations, List<Open> stuck) {
@@ -181,7 +182,14 @@ public final class Schedules {
                 .orElseGet(() -> DICE.nextLong(Long.MAX_VALUE)));
     }
 
+    /** A new one whose first day is past would be paid at once, and that is most likely a mistyped year. Yesterday in UTC may be the device's today. */
     public List<Operation.OfSchedule> proposalOf(ScheduleDraft draft) {
+        long yesterday = Claim.dayAt(lists.own().block().timeMillis()) - 1;
+        draft.from()
+                .filter(first -> first.toEpochDay() < yesterday)
+                .ifPresent(first -> require(
+                        termsOf(draft.owner(), draft.name()).isPresent(),
+                        "its first day, " + first + ", is past. To pay at once, give none"));
         return batchesOf(draft).stream()
                 .<Operation.OfSchedule>map(Operation.ProposeSchedule::new)
                 .toList();
@@ -192,7 +200,8 @@ public final class Schedules {
         long timeMillis = own.block().timeMillis();
         var agenda = new Agenda(new ArrayList<>(), new ArrayList<>());
         for (Escrow escrow : escrows()) {
-            if (escrow.hasLapsedAt(timeMillis)) {
+            // Only its own, or a stranger could have it sign 64 returns by one schedule.
+            if (escrow.payer() == account && escrow.hasLapsedAt(timeMillis)) {
                 agenda.operations.add(
                         new Operation.SettleEscrow(account, new Escrow.Payout(escrow, false, escrow.amount())));
             }

@@ -15,12 +15,15 @@ import static coop.tidewater.protocol.action.Verdict.RUN_DIFFERS;
 import static coop.tidewater.protocol.action.Verdict.TOO_EARLY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.rules.quotas.Prices;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -31,9 +34,11 @@ import coop.tidewater.protocol.schedule.Schedule;
 import coop.tidewater.protocol.schedule.ScheduledBatch;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.state.Change;
+import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.tree.Sorts;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +46,7 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** It is 1 January 1970, and every member holds 100. */
 class SchedulesTest {
@@ -172,6 +178,52 @@ class SchedulesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "v4-trying-schedules: a payee's invoice stops a short list",
+            withExceptions = AssertionError.class)
+    void noPayeeStopsTheWagesOfTheOthers() {
+        List<Operation.Transfer> rows =
+                List.of(new Operation.Transfer(BEN, 20, "Wage"), new Operation.Transfer(JUDGE, 20, "Wage"));
+        ScheduledBatch wages = agreed(
+                schedule(ANN, "May", 0, 9, List.of(by(ANN), by(ANN)), rows).getFirst());
+        perform(BEN, new Operation.ChangeClaim(BEN, ClaimChange.bill(ANN, "Wage", 1, 0)));
+
+        assertThat(send(wages)).isEqualTo(DONE);
+    }
+
+    @Test
+    void aNameWithTheSameMarkDoesNotTakeThePlaceOfWhatIsHeld() {
+        List<ScheduledBatch> both = Stream.of("mpecacdkopiiblba", "gmefpgbdhdliiole")
+                .map(name -> schedule(
+                                ANN,
+                                name,
+                                0,
+                                9,
+                                List.of(new Schedule.Leg(ANN, Optional.of(new Escrow.Terms(20, OptionalLong.of(BEN))))),
+                                List.of(new Operation.Transfer(BEN, 40)))
+                        .getFirst())
+                .toList();
+        assertThat(both.getFirst().schedule().key())
+                .isEqualTo(both.getLast().schedule().key());
+
+        assertThat(both.stream().map(part -> send(agreed(part)))).containsExactly(DONE, RUN_DIFFERS);
+        assertThat(release(BEN, both.getFirst().escrows().getFirst(), 40)).isEqualTo(DONE);
+        assertThat(send(both.getLast())).isEqualTo(DONE);
+        assertThat(balancesOf(ANN, BEN)).containsExactly(20L, 140L);
+    }
+
+    @Test
+    void aRunWhoseNameHasAnothersMarkDoesNotMakeThatPayableAgain() {
+        var first = new PaymentRun("eekjfafnbpkjlpnb", List.of(new Operation.Transfer(BEN, 5)));
+        var second = new PaymentRun("cohnlopghledonln", List.of(new Operation.Transfer(BEN, 1)));
+        assertThat(RunRecord.Key.of(first.id().name()))
+                .isEqualTo(RunRecord.Key.of(second.id().name()));
+
+        assertThat(Stream.of(first, second, first).map(run -> perform(ANN, run.batch(0))))
+                .containsExactly(DONE, RUN_DIFFERS, ALREADY_PAID);
+    }
+
+    @Test
     void aLapsedScheduleIsNotPaidAndAnybodyClearsIt() {
         ScheduledBatch swap = agreed(swap(1, 2));
         town.pass(Duration.ofDays(10).toMillis());
@@ -241,6 +293,28 @@ class SchedulesTest {
         assertThat(Stream.of(ANN, BEN, JUDGE)
                         .map(party -> Town.list(ledger, Sorts.ESCROWS, party, ClaimKey.firstOf(0))))
                 .allMatch(Map::isEmpty);
+    }
+
+    @Test
+    void noEntryShowsHeldCreditsAsPaidToTheirRecipient() {
+        Escrow held = hold(ANN, OptionalLong.empty());
+        Block block =
+                ledger.blocks(ledger.applied().height(), 1, Long.MAX_VALUE).getFirst();
+
+        assertThat(BlockBody.of(block).leaves().stream().flatMap(leaf -> leaf.transaction().credit().stream()))
+                .containsExactly(
+                        new Operation.Credit(ANN, Operation.Credit.ESCROW, held.amount(), "Deposit (held)", BEN));
+    }
+
+    @Test
+    void rowsAreChargedToTheirProposerAndNotToWhoeverSendsThem() {
+        ScheduledBatch part = schedule(
+                        ANN, "Many", 0, 9, List.of(), Collections.nCopies(100, new Operation.Transfer(BEN, 1)))
+                .getFirst();
+        assertThat(send(agreed(part))).isEqualTo(DONE);
+
+        assertThat(account(ANN).usage().of(Quota.BUSINESS)).isGreaterThan(100 * Prices.PAYMENT_BYTES);
+        assertThat(account(STRANGER).usage().of(Quota.BUSINESS)).isLessThan(10 * Prices.PAYMENT_BYTES);
     }
 
     @Test

@@ -397,7 +397,7 @@ final class Town {
     }
 
     /** Empty if it takes no position. The block after a stall has one all the same, which is not the action's. */
-    private Optional<Outcome> outcomeOf(Action action, Ledger ledger) {
+    Optional<Outcome> outcomeOf(Action action, Ledger ledger) {
         Receipts receipts = order(ledger, action);
         return receipts.size() > 0 && receipts.actionId(0).equals(action.id())
                 ? Optional.of(receipts.outcome(0))

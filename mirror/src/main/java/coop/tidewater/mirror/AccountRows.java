@@ -4,6 +4,7 @@ import coop.tidewater.client.AccountName;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.LedgerFeed;
+import coop.tidewater.client.PaidDebt;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.Statement;
 import coop.tidewater.mirror.notify.Notices;
@@ -30,6 +31,7 @@ import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.time.Instant;
+import java.time.YearMonth;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -112,6 +114,7 @@ final class AccountRows {
                 update accounts set claims_mark = 0, balance = balance -
                   (select coalesce(sum(change), 0) from lines where account = accounts.account and position > ?)""", kept);
         database.run("delete from lines where position > ?", kept);
+        database.run("delete from paid_debts where position > ?", kept);
         // The chain that a statement was being read from may be given up.
         database.run(
                 "update accounts set balance = null where account in (select subject from pending where kind = 'lines')");
@@ -142,6 +145,12 @@ final class AccountRows {
             if (follows(party)) {
                 StatementLine line = entry.lineOf(party);
                 insert(party, line);
+                PaidDebt.of(entry.leaf().transaction(), line)
+                        .ifPresent(debt -> database.queue(
+                                "insert into paid_debts values (?, ?, ?) on conflict do nothing",
+                                line.position(),
+                                debt.kind().toString(),
+                                debt.month().map(YearMonth::toString).orElse(null)));
                 if (line.change() != 0) {
                     changes.merge(party, line.change(), Long::sum);
                 }

@@ -99,7 +99,7 @@ public final class DueSender {
         }
     }
 
-    /** Rents come first, since they may pay for the wages. */
+    /** Rents come first, since they may pay for the wages, and then its own account's schedules. */
     private List<Look> whereToLook() {
         long nowMillis = setup.client().clock().newestBlockMillis();
         String today = ScheduleRows.dayOf(Math.min(Claim.dayAt(nowMillis), Claim.LAST_DAY));
@@ -113,12 +113,13 @@ public final class DueSender {
                     select account, count(*), max(name) from (
                       select account, name from schedules
                       where (approved is not null and coalesce(first_day, '') <= ?) or (account = owner and last_day < ?)
-                      union all select account, name from escrows where last_day < ?
-                    ) as due group by account order by account""",
+                      union all select account, name from escrows where account = payer and last_day < ?
+                    ) as due group by account order by account <> ?, account""",
                     row -> new Look(row.getLong(1), false, row.getLong(2) + " " + row.getString(3)),
                     today,
                     today,
-                    today));
+                    today,
+                    account));
             return looks;
         }
     }

@@ -63,8 +63,12 @@ public final class VerifyCommand implements Task {
     private String ofStatement(StatementFormat format, Hash network) throws IOException {
         var proof = StatementProof.verify(
                 Files.readAllBytes(proofFile != null ? proofFile : SavedStatement.findProof(file)), network);
-        SavedStatement.requireAsProved(file, format, proof.statement(), network);
-        return summaryOf(proof);
+        String further = SavedStatement.requireAsProved(file, format, proof.statement(), network);
+        if (further.isEmpty()) {
+            return summaryOf(proof);
+        }
+        offline.home().tell(json -> json.put("unprovedColumns", further));
+        return summaryOf(proof) + "\nThese columns are NOT covered by the proof: " + further + ".";
     }
 
     private String summaryOf(StatementProof proof) {

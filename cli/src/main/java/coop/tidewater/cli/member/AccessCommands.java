@@ -6,6 +6,7 @@ import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -144,14 +145,29 @@ public final class AccessCommands {
 
     @Command(
             name = "reader",
-            description =
-                    "Let another account read yours and its statements, for as long as the key that signs this is yours.")
+            description = {
+                "Let another account read yours and its statements, for as long as the key that signs this is yours.",
+                "For a treasury, its quorum names a reader, and one officer can end that."
+            })
     void reader(
-            @Mixin Acting acting,
+            @Mixin Voting voting,
             @Parameters(paramLabel = "ACCOUNT") String account,
             @Option(names = "--remove", description = "End that.") boolean removes)
             throws IOException {
-        acting.perform(new Operation.NameReader(acting.wallet().account(account), !removes));
+        Acting acting = voting.acting();
+        long reader = acting.wallet().account(account);
+        if (voting.ward() != acting.signersAccount()) {
+            voting.vote(session -> {
+                session.requireVersion4("a treasury has no readers but its officers");
+                return removes
+                        ? new Motion.Cancel(Mandate.Reader.nameFor(reader))
+                        : new Motion.Grant(new Mandate.Reader(MandateCommands.senderOf(voting, session), reader));
+            });
+        } else if (voting.isDryRun()) {
+            throw new CommandException("--dry-run is for a vote, and your own reader takes none");
+        } else {
+            acting.perform(new Operation.NameReader(reader, !removes));
+        }
     }
 
     private static List<Board.Trustee> trustees(Voting voting, Session session, List<String> accounts) {

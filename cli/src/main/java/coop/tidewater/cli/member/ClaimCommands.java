@@ -4,6 +4,7 @@ import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.options.OutputFile;
 import coop.tidewater.cli.sheet.ClaimSheet;
+import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.ClaimWords;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Facts;
@@ -95,26 +96,47 @@ public final class ClaimCommands {
     @Command(
             name = "invoice",
             description =
-                    "Bill an account, and print the invoice's link. It is paid once in all, whoever pays. It is safe to repeat.")
+                    "Bill an account, and print the invoice's link; or bill each row of a sheet. Each is paid once in all, whoever pays. It is safe to repeat.")
     void invoice(
             @Mixin Party party,
-            @Parameters(paramLabel = "DEBTOR", description = DEBTOR_HELP) String debtor,
+            @Parameters(
+                            paramLabel = "DEBTOR|FILE.csv",
+                            description = {
+                                DEBTOR_HELP,
+                                "Or a sheet like a pay run's. A row's reference takes the place of NAME."
+                            })
+                    String debtor,
             @Parameters(
                             paramLabel = NAME,
                             description =
                                     "Such as its number. It is the payments' reference, and operators can read it.")
                     String name,
-            @Parameters(paramLabel = AMOUNT) String amount,
+            @Parameters(paramLabel = AMOUNT, arity = "0..1", description = "For one debtor.") @Nullable String amount,
+            @Mixin PaymentSheetOptions saved,
             @Option(names = "--due", paramLabel = "YYYY-MM-DD", description = "Default: today.") @Nullable
                     LocalDate due,
             @Option(names = "--page", paramLabel = "URL", description = LinkCommands.PAGE_HELP) @Nullable String page)
             throws IOException {
         Unit unit = party.acting.unit();
-        ClaimChange bill = ClaimChange.bill(
-                party.other(debtor),
-                PaymentRun.normalised(name),
-                unit.parse(amount),
-                due == null ? 0 : due.toEpochDay());
+        String normal = PaymentRun.normalised(name);
+        long dueDay = due == null ? 0 : due.toEpochDay();
+        if (Sheet.isNamedBy(debtor) == (amount != null)) {
+            throw new CommandException("give a debtor, a name and an amount, or else a sheet and a name");
+        }
+        if (amount == null) {
+            SheetVolley.ofInvoices(
+                    party.acting,
+                    party.own(),
+                    saved.read(Path.of(debtor), unit),
+                    row -> ClaimChange.bill(
+                            row.recipient(),
+                            row.reference().isEmpty() ? normal : row.reference(),
+                            row.amount(),
+                            dueDay));
+            return;
+        }
+        saved.requireNoTotal();
+        ClaimChange bill = ClaimChange.bill(party.other(debtor), normal, unit.parse(amount), dueDay);
         Optional<Due> earlier = party.acting.sends() ? findInvoice(party, debtor, bill) : Optional.empty();
         if (earlier.isPresent()) {
             String words =
@@ -354,8 +376,13 @@ public final class ClaimCommands {
                             paramLabel = "FILE.csv",
                             description = "Save them there, instead.")
                     @Nullable
-                    Path out)
+                    Path out,
+            @Mixin NamesOption names)
             throws IOException {
+        Optional<Map<Long, String>> known = names.read();
+        if (out == null && known.isPresent()) {
+            throw new CommandException("--names adds a column to the file of --out");
+        }
         try (Session session = online.open()) {
             Dues.Receivables receivables = duesOf(account, online, session).receivables();
             LocalDate today =
@@ -366,7 +393,7 @@ public final class ClaimCommands {
             if (out == null) {
                 show("arrears", "In arrears", late, online, session);
             } else {
-                ClaimSheet.write(out, late, session.unit());
+                ClaimSheet.write(out, late, session.unit(), known);
                 online.home().say(summaryOf("In arrears", late, session));
             }
             if (!receivables.promised().isEmpty()) {

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -47,7 +48,7 @@ record ExportFile(LedgerClient client, AccountExport export, Unit unit) {
         var text = new BufferedWriter(new OutputStreamWriter(zip, UTF_8));
         add(zip, "account.txt", linesOfTheRecord());
         zip.putNextEntry(new ZipEntry("claims.csv"));
-        ClaimSheet.write(text, export.claims(), unit);
+        ClaimSheet.write(text, export.claims(), unit, Optional.empty());
         zip.putNextEntry(new ZipEntry("statement.csv"));
         var proof = new ByteArrayOutputStream();
         StatementFormat.CSV.write(

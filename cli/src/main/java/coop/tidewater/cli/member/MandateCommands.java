@@ -99,9 +99,9 @@ public final class MandateCommands {
             @Mixin Voting voting,
             @Parameters(paramLabel = "FILE.csv") Path file,
             @Mixin RunOptions options,
-            @Mixin SheetOptions saved)
+            @Mixin PaymentSheetOptions saved)
             throws IOException {
-        Sheet sheet = Sheet.ofPayments(file, saved.in(voting.acting().unit()));
+        Sheet sheet = saved.read(file, voting.acting().unit());
         PaymentRun asked = sheet.asRun(options.wishFor(sheet).name());
         long credits =
                 asked.rows().stream().mapToLong(Operation.Transfer::amount).reduce(0, Math::addExact);

@@ -175,7 +175,7 @@ public final class MemberCommands {
         private TreasuryOption treasury;
 
         @Mixin
-        private SheetOptions saved;
+        private PaymentSheetOptions saved;
 
         @Override
         public void perform() throws IOException, InterruptedException {
@@ -191,9 +191,10 @@ public final class MemberCommands {
                     throw new CommandException(
                             "a row's reference is in the file's column of that name, or else is the run's name");
                 }
-                acting.perform(Sheet.ofPayments(Path.of(recipient), saved.in(acting.unit())), run);
+                acting.perform(saved.read(Path.of(recipient), acting.unit()), run);
             } else {
                 run.requireNone();
+                saved.requireNoTotal();
                 long payee = acting.wallet().account(recipient);
                 String written = amount;
                 if (!isPublic) {

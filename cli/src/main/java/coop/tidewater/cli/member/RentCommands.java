@@ -13,9 +13,7 @@ import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Rents;
 import coop.tidewater.client.SharedLink;
-import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.Unit;
-import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentName;
@@ -104,17 +102,13 @@ public final class RentCommands {
                 return which.change(changeOf.apply(new RentSheet.Row(0, which.account(written), unit.parse(amount))));
             }
             List<RentSheet.Row> rows = RentSheet.read(Path.of(written), saved.in(unit));
-            new RentRoll(which.acting()).send(which.party.own(), rows, changeOf);
+            SheetVolley.ofRents(which.acting(), which.party.own(), rows, changeOf);
             return true;
         }
     }
 
     static void requireVersion4(Session session) {
-        session.governance();
-        if (Version1Forms.versionOf(session.client().verifier()) < Version.FOURTH) {
-            throw new CommandException(
-                    "until the network has voted for version 4, only a tenant sets a rent up, with 'commons mandate monthly'");
-        }
+        session.requireVersion4("only a tenant sets a rent up, with 'commons mandate monthly'");
     }
 
     @Command(

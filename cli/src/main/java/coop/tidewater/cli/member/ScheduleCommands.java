@@ -60,7 +60,7 @@ public final class ScheduleCommands {
         private @Nullable String amount;
 
         @Mixin
-        private SheetOptions saved;
+        private PaymentSheetOptions saved;
 
         @Option(
                 names = "--run",
@@ -96,10 +96,12 @@ public final class ScheduleCommands {
             if (Sheet.isNamedBy(written) == (amount != null)) {
                 throw new CommandException("give a recipient and an amount, or else only a sheet");
             }
-            return amount == null
-                    ? ScheduleSheet.read(Path.of(written), saved.in(unit))
-                    : ScheduleSheet.ofOne(
-                            new Operation.Transfer(acting.wallet().account(written), unit.parse(amount)), unit);
+            if (amount == null) {
+                return saved.readSchedule(Path.of(written), unit);
+            }
+            saved.requireNoTotal();
+            return ScheduleSheet.ofOne(
+                    new Operation.Transfer(acting.wallet().account(written), unit.parse(amount)), unit);
         }
 
         ScheduleDraft draft(long owner, ScheduleSheet sheet, Acting acting) {
@@ -219,12 +221,18 @@ public final class ScheduleCommands {
             }
             open = known.filter(Schedules.Open::isWhole).orElse(null);
             if (open == null) {
-                propose(batches, acting, session);
-                open = schedules.open(batches.getFirst().schedule());
+                List<Operation.OfSchedule> proposal = schedules.proposalOf(draft);
+                propose(proposal, acting, session);
+                open = schedules.open(
+                        ((Operation.ProposeSchedule) proposal.getFirst()).part().schedule());
             }
             acting.home()
                     .say("The ledger has "
                             + ScheduleWords.of(open, session.lastReadMillis(), ROWS_SHOWN, session.unit()));
+            if (open.schedule().isShort()) {
+                ScheduleWords.obstaclesTo(open.unpaid().getFirst(), own, session)
+                        .forEach(acting.home()::warn);
+            }
         }
         if (isTreasury && acting.signersAccount() == own && !open.isApproved()) {
             acting.home().say("It waits for the officers, who approve it with 'commons schedule approve'.");
@@ -256,13 +264,9 @@ public final class ScheduleCommands {
         }
     }
 
-    private static void propose(List<ScheduledBatch> batches, Acting acting, Session session) throws IOException {
-        for (Sent sent : ScheduleVolley.send(
-                acting,
-                session,
-                batches.stream()
-                        .<Operation.OfSchedule>map(Operation.ProposeSchedule::new)
-                        .toList())) {
+    private static void propose(List<Operation.OfSchedule> proposal, Acting acting, Session session)
+            throws IOException {
+        for (Sent sent : ScheduleVolley.send(acting, session, proposal)) {
             if (!sent.succeeded() && sent.receipt().outcome().verdict() != Verdict.ALREADY_PAID) {
                 throw new CommandException(
                         "nothing was approved. " + Words.of(sent.action(), sent.receipt(), session.unit()));
@@ -300,7 +304,7 @@ public final class ScheduleCommands {
                                         ? "Nothing of it is left to send: see the statement."
                                         : "From its first day on, 'commons schedule send' or a mirror with --send-as sends it.");
             } else {
-                send(agenda, acting, session);
+                send(agenda, open.account(), acting, session);
             }
         }
     }
@@ -316,12 +320,12 @@ public final class ScheduleCommands {
             if (agenda.operations().isEmpty() && agenda.stuck().isEmpty()) {
                 party.acting().home().say("Nothing that is approved is due, as of " + session.asOf() + ".");
             } else {
-                send(agenda, party.acting(), session);
+                send(agenda, party.own(), party.acting(), session);
             }
         }
     }
 
-    private static void send(Schedules.Agenda agenda, Acting acting, Session session) throws IOException {
+    private static void send(Schedules.Agenda agenda, long payer, Acting acting, Session session) throws IOException {
         var failures = new ArrayList<String>();
         agenda.stuck().forEach(open -> failures.add(ScheduleWords.whyStuck(open, session.unit())));
         for (Sent sent : ScheduleVolley.send(acting, session, agenda.operations())) {
@@ -329,6 +333,11 @@ public final class ScheduleCommands {
             switch (sent.receipt().outcome().verdict()) {
                 case DONE, ALREADY_PAID -> acting.home().say(words);
                 case NOT_APPROVED -> acting.home().say(words + " It waits for the others.");
+                case ROW_REFUSED -> {
+                    failures.add(words);
+                    failures.addAll(ScheduleWords.obstaclesTo(
+                            ((Operation.SendSchedule) sent.action().operation()).part(), payer, session));
+                }
                 default -> failures.add(words);
             }
         }

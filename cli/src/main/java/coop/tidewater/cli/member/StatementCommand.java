@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coop.tidewater.cli.options.Online;
 import coop.tidewater.cli.options.OutputFile;
 import coop.tidewater.cli.options.Task;
+import coop.tidewater.cli.sheet.FurtherColumns;
 import coop.tidewater.cli.sheet.SavedStatement;
 import coop.tidewater.cli.sheet.StatementFormat;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Facts;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
+import coop.tidewater.client.PaidDebt;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.Statement;
 import coop.tidewater.client.StatementProof;
@@ -31,7 +33,9 @@ import java.time.LocalDate;
 import java.time.YearMonth;
 import java.time.format.DateTimeParseException;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,6 +77,14 @@ public final class StatementCommand implements Task {
             description = "Save it, once it is whole, with its proof in FILE.proof.")
     private @Nullable Path file;
 
+    @Option(
+            names = "--debts",
+            description = "Add which debt each line paid, and which month of a rent. It reads each payment's receipt.")
+    private boolean showsDebts;
+
+    @Mixin
+    private NamesOption names;
+
     @Override
     public void perform() throws IOException {
         long account = online.home().wallet().account(name);
@@ -81,18 +93,26 @@ public final class StatementCommand implements Task {
         if (online.home().isJson() && file == null && format != null) {
             throw new CommandException("give either --json or --format");
         }
+        Optional<Map<Long, String>> known = names.read();
+        if (chosen != StatementFormat.CSV && (showsDebts || known.isPresent())) {
+            throw new CommandException("--debts and --names add columns, so they are for CSV");
+        }
         try (Session session = online.open()) {
             Reading<Account> present = session.read(new Query.OfAccount(account));
             Hash network = session.client().verifier().network();
+            var further = new FurtherColumns(Optional.of(session.client()).filter(_ -> showsDebts), known);
+            Writing writing = chosen == StatementFormat.CSV
+                    ? (statement, out) -> StatementFormat.writeCsv(statement, further, out)
+                    : (statement, out) -> chosen.write(statement, network, out);
             if (file == null && online.home().isJson()) {
-                tell(Statement.of(session.client(), account, period, present));
+                tell(Statement.of(session.client(), account, period, present), further);
             } else if (file == null) {
                 var out = new BufferedWriter(online.home().out());
-                chosen.write(Statement.of(session.client(), account, period, present), network, out);
+                writing.write(Statement.of(session.client(), account, period, present), out);
                 out.flush();
                 online.home().requireWritten();
             } else if (Files.exists(file) && !Files.isRegularFile(file)) {
-                save(Statement.of(session.client(), account, period, present), chosen, network, file);
+                save(Statement.of(session.client(), account, period, present), writing, file);
                 online.home().say("The statement is proved complete, and saved in " + file);
             } else {
                 Path proof = SavedStatement.proofBeside(file);
@@ -100,7 +120,7 @@ public final class StatementCommand implements Task {
                     try (OutputStream out = Files.newOutputStream(draft)) {
                         Statement statement = StatementProof.saving(session.client(), account, period, out);
                         session.keepPosition();
-                        save(statement, chosen, network, Objects.requireNonNull(file));
+                        save(statement, writing, Objects.requireNonNull(file));
                     }
                 });
                 online.home()
@@ -110,21 +130,35 @@ public final class StatementCommand implements Task {
         }
     }
 
-    private void tell(Statement statement) {
+    private void tell(Statement statement, FurtherColumns further) {
         Home home = online.home();
         home.beginList("lines");
-        long opening = statement.read(entry -> {
-            if (entry.line().flow() != StatementLine.Flow.NONE) {
-                home.item("", json -> json.setAll(Json.of(entry.line())).put("balance", entry.balance()));
+        further.linesOf(statement).forEachOrdered(paid -> {
+            StatementLine line = paid.entry().line();
+            if (line.flow() != StatementLine.Flow.NONE) {
+                home.item("", json -> {
+                    json.setAll(Json.of(line));
+                    json.put("balance", paid.entry().balance());
+                    paid.debt().ifPresent(debt -> json.put("debt", debt.kind().toString()));
+                    paid.debt().flatMap(PaidDebt::month).ifPresent(rents -> json.put("month", rents.toString()));
+                    further.names()
+                            .map(known -> known.get(line.counterparty()))
+                            .ifPresent(who -> json.put("name", who));
+                });
             }
         });
+        long opening = statement.read(_ -> {});
         home.tell(json -> Facts.put(statement, json.put("openingBalance", opening)));
     }
 
-    private static void save(Statement statement, StatementFormat format, Hash network, Path file) throws IOException {
+    private interface Writing {
+        void write(Statement statement, Writer out) throws IOException;
+    }
+
+    private static void save(Statement statement, Writing writing, Path file) throws IOException {
         WholeFile.publish(file, draft -> {
             try (Writer out = Files.newBufferedWriter(draft, UTF_8)) {
-                format.write(statement, network, out);
+                writing.write(statement, out);
             }
         });
     }

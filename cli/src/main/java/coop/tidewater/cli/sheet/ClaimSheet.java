@@ -16,28 +16,48 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 
 /** Claims as a CSV file. */
 public final class ClaimSheet {
     private ClaimSheet() {}
 
-    public static void write(Path file, List<Due> dues, Unit unit) throws IOException {
+    public static void write(Path file, List<Due> dues, Unit unit, Optional<Map<Long, String>> names)
+            throws IOException {
         if (!file.toString().toLowerCase(Locale.ROOT).endsWith(".csv")) {
             throw new CommandException("claims are saved as CSV, so the file's name must end in .csv");
         }
         WholeFile.write(file, draft -> {
             try (Writer out = Files.newBufferedWriter(draft)) {
-                write(out, dues, unit);
+                write(out, dues, unit, names);
             }
         });
     }
 
-    public static void write(Writer out, List<Due> dues, Unit unit) throws IOException {
+    /** @param names of the debtors, for a last column */
+    public static void write(Writer out, List<Due> dues, Unit unit, Optional<Map<Long, String>> names)
+            throws IOException {
         CsvWriter csv = CsvWriter.builder().build(out);
-        csv.writeRecord("creditor", "debtor", "kind", "name", "day", "amount", "paid", "forgiven", "left", "consent");
+        StatementFormat.writeRow(
+                csv,
+                names.map(_ -> "debtor's name").stream().toList(),
+                "creditor",
+                "debtor",
+                "kind",
+                "name",
+                "day",
+                "amount",
+                "paid",
+                "forgiven",
+                "left",
+                "consent");
         for (Due due : dues) {
             Claim claim = due.claim();
-            csv.writeRecord(
+            StatementFormat.writeRow(
+                    csv,
+                    names.map(known -> StatementFormat.inert(known.getOrDefault(due.debtor(), ""))).stream()
+                            .toList(),
                     AccountName.inCell(due.creditor()),
                     due.debtor() == ClaimKey.ANYBODY ? "" : AccountName.inCell(due.debtor()),
                     due.key().kindName(),

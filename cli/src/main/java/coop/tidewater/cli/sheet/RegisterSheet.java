@@ -28,11 +28,11 @@ import java.util.stream.Stream;
  * @param cells by row
  */
 public record RegisterSheet(List<MemberRegister.Row> rows, List<String> headings, List<List<String>> cells) {
-    private static final Column NAME =
+    static final Column NAME =
             Column.required("name", "membername", "fullname", "member", "lastname", "surname", "familyname");
-    private static final Column FIRST_NAME = Column.optional(
+    static final Column FIRST_NAME = Column.optional(
             List.of("firstname", "givenname", "forename", "firstnames", "givennames", "forenames"), List.of());
-    private static final Column SURNAME = Column.optional(List.of("surname", "lastname", "familyname"), List.of());
+    static final Column SURNAME = Column.optional(List.of("surname", "lastname", "familyname"), List.of());
     private static final Column BALANCE = Column.optional(
             List.of("balance", "openingbalance", "credits", "amount"),
             List.of(".*(balance|amount|saldo|solde|debt|arrears|(brought|carried)forward).*|owe[ds]|credit|debits?"));
@@ -63,7 +63,7 @@ public record RegisterSheet(List<MemberRegister.Row> rows, List<String> headings
         return sheet;
     }
 
-    private static String nameIn(SheetRow row) {
+    static String nameIn(SheetRow row) {
         String first = row.text(FIRST_NAME);
         String name = row.text(NAME);
         String last = row.text(SURNAME);

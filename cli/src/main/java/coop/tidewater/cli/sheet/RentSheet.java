@@ -12,7 +12,7 @@ import java.util.List;
 /** A rent roll, such as the register that 'commons link invite' has given its accounts. web/src/rent-sheet.ts reads the same. */
 public final class RentSheet {
     /** No heading is its very name, so that a register's own "account" beside the ledger's is refused, and not preferred. */
-    private static final Column ACCOUNT =
+    static final Column ACCOUNT =
             Column.required("ledger account", "ledgeraccount", "account", "accountnumber", "accountno");
 
     /** Not "amount", which in a register is the balance. */

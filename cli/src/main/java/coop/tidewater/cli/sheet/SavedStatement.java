@@ -17,12 +17,14 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Checks a statement's file against its proof. The proof gives the very same file, if that is unchanged. */
 public final class SavedStatement {
     private static final String SUFFIX = ".proof";
     private static final int TELLING_BYTES = 100;
+    private static final Pattern FURTHER_CELLS = Pattern.compile("(,((\"[^\"]*+\")++|[^\",]*+)){1,3}");
 
     private SavedStatement() {}
 
@@ -48,12 +50,14 @@ public final class SavedStatement {
                         + proofBeside(file) + ". Name it with --proof"));
     }
 
-    /** Mail may have changed how its lines end, and nothing else may differ. */
-    public static void requireAsProved(Path file, StatementFormat format, Statement proved, Hash network)
+    /** Mail may have changed how its lines end, and nothing else may differ. Gives the headings of its {@link FurtherColumns}, which it does not check. */
+    public static String requireAsProved(Path file, StatementFormat format, Statement proved, Hash network)
             throws IOException {
         try (var saved = new LineNumberReader(TextFile.open(file, UTF_8))) {
-            format.write(proved, network, new Comparison(saved));
+            var comparison = new Comparison(saved);
+            format.write(proved, network, comparison);
             UnprovedException.check(saved.lines().allMatch(String::isBlank), "it goes on after the statement's end");
+            return comparison.further.replaceFirst(",", "").replace(",", ", ");
         }
     }
 
@@ -74,6 +78,7 @@ public final class SavedStatement {
     private static final class Comparison extends Writer {
         private final LineNumberReader saved;
         private final StringBuilder line = new StringBuilder();
+        private String further = "";
 
         Comparison(LineNumberReader saved) {
             this.saved = saved;
@@ -88,14 +93,30 @@ public final class SavedStatement {
                 }
                 int number = saved.getLineNumber() + 1;
                 String found = saved.readLine();
-                if (found == null
-                        || !(found.contentEquals(line)
-                                || StatementFormat.respelt(found).contentEquals(line))) {
+                if (found == null || !(number == 1 ? isHeader(found) : isRow(found))) {
                     throw new UnprovedException(
                             "line " + number + " is not as it was saved. By the proof it is:\n  " + line);
                 }
                 line.setLength(0);
             }
+        }
+
+        private boolean isHeader(String found) {
+            further = found.substring(Math.min(line.length(), found.length()));
+            return found.startsWith(line.toString()) && further.matches("(,debt,month)?(,name)?");
+        }
+
+        /** A quote that is left open in a further cell would hide the rows below it from a spreadsheet. */
+        private boolean isRow(String found) {
+            if (further.isEmpty()) {
+                return found.contentEquals(line)
+                        || StatementFormat.respelt(found).contentEquals(line);
+            }
+            return found.startsWith(line.toString())
+                    && FURTHER_CELLS
+                            .matcher(found)
+                            .region(line.length(), found.length())
+                            .matches();
         }
 
         @Override

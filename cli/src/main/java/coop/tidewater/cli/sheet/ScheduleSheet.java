@@ -51,6 +51,19 @@ public record ScheduleSheet(Path file, Unit unit, List<Line> lines) {
         return new ScheduleSheet(file, dialect.unit(), lines);
     }
 
+    public static ScheduleSheet of(Sheet payments) {
+        return new ScheduleSheet(
+                payments.file(),
+                payments.unit(),
+                payments.rows().stream()
+                        .map(row -> new Line(
+                                row.line(),
+                                (Operation.Transfer) row.operation(),
+                                OptionalLong.empty(),
+                                Optional.empty()))
+                        .toList());
+    }
+
     public static ScheduleSheet ofOne(Operation.Transfer payment, Unit unit) {
         return new ScheduleSheet(
                 Path.of("the command"), unit, List.of(new Line(1, payment, OptionalLong.empty(), Optional.empty())));

@@ -3,6 +3,7 @@ package coop.tidewater.cli.sheet;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.client.WeightedShares;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -40,7 +41,10 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
     static final Column HELD = Column.optional(List.of("held"), List.of());
     private static final Column CODE = Column.ofLines("code");
 
-    record Row(long line, Operation operation) {}
+    private static final Column WEIGHT = Column.required("weight", "weights", "hours", "shares", "area", "patronage");
+    private static final Unit WEIGHTS = Unit.named("weight", 6);
+
+    public record Row(long line, Operation operation) {}
 
     /** Also by a kind of file that is not read, since the reader says how to save it. */
     public static boolean isNamedBy(String argument) {
@@ -49,12 +53,50 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
 
     public static Sheet ofPayments(Path file, Dialect dialect) throws IOException {
         return read(file, dialect, kindOfPayments(dialect, PAID_BY, HELD), row -> {
-            require(
-                    !SheetRow.ACCOUNT.matcher(row.value(PAID_BY)).matches()
-                            && !row.value(HELD).matches("(?i)yes|y|true|1"),
-                    "it names its payer or is held, so it is for 'commons schedule add'");
+            requirePlain(row);
             return paymentIn(row);
         });
+    }
+
+    /** Payments that add up to the total. A row whose share is nothing is left out. */
+    public static Sheet ofShares(Path file, Dialect dialect, long total) throws IOException {
+        record Weighted(long line, long account, long weight, String reference) {}
+        var all = new ArrayList<Weighted>();
+        SheetKind kind = SheetKind.of(ACCOUNT, WEIGHT, REFERENCE, PAID_BY, HELD)
+                .knownBy(ACCOUNT, SheetRow.ACCOUNT)
+                .summing(WEIGHT);
+        new SheetReader(file, kind, new Dialect(WEIGHTS, dialect.encoding(), dialect.mark()), "nothing was sent")
+                .forEachRow(row -> {
+                    requirePlain(row);
+                    requireRoom(all);
+                    long weight = row.amountOrZero(WEIGHT);
+                    require(weight >= 0, "a weight is not negative");
+                    all.add(new Weighted(row.line(), row.account(ACCOUNT), weight, referenceIn(row)));
+                });
+        List<Long> shares = WeightedShares.of(total, all.stream().map(Weighted::weight).toList());
+        var rows = new ArrayList<Row>();
+        for (int place = 0; place < all.size(); place++) {
+            Weighted row = all.get(place);
+            if (shares.get(place) > 0) {
+                rows.add(new Row(row.line, new Operation.Transfer(row.account, shares.get(place), row.reference)));
+            }
+        }
+        return new Sheet(file, dialect.unit(), rows);
+    }
+
+    private static void requirePlain(SheetRow row) {
+        require(
+                !SheetRow.ACCOUNT.matcher(row.value(PAID_BY)).matches()
+                        && !row.value(HELD).matches("(?i)yes|y|true|1"),
+                "it names its payer or is held, so it is for 'commons schedule add'");
+    }
+
+    private static void requireRoom(List<?> rows) {
+        require(rows.size() < RunId.MAX_ROWS, "a run has at most " + RunId.MAX_ROWS + " rows");
+    }
+
+    private static String referenceIn(SheetRow row) {
+        return Payment.checkedReference(Normalizer.normalize(row.text(REFERENCE), Normalizer.Form.NFC));
     }
 
     static SheetKind kindOfPayments(Dialect dialect, Column... more) {
@@ -65,10 +107,7 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
     }
 
     static Operation.Transfer paymentIn(SheetRow row) {
-        return new Operation.Transfer(
-                row.account(ACCOUNT),
-                row.amount(CREDITS),
-                Payment.checkedReference(Normalizer.normalize(row.text(REFERENCE), Normalizer.Form.NFC)));
+        return new Operation.Transfer(row.account(ACCOUNT), row.amount(CREDITS), referenceIn(row));
     }
 
     public static Sheet ofEnrolments(Path file) throws IOException {
@@ -84,7 +123,7 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
             throws IOException {
         var sheet = new Sheet(file, dialect.unit(), new ArrayList<>());
         new SheetReader(file, kind, dialect, "nothing was sent").forEachRow(row -> {
-            require(sheet.rows.size() < RunId.MAX_ROWS, "a run has at most " + RunId.MAX_ROWS + " rows");
+            requireRoom(sheet.rows);
             sheet.rows.add(new Row(row.line(), parse.apply(row)));
         });
         if (sheet.rows.isEmpty()) {

@@ -167,6 +167,7 @@ public final class AccessWords {
                 coop.isPresent()
                         ? "be admitted to co-op " + coop.getAsInt() + " by a steward there"
                         : "be closed by one of its keys";
+            case Mandate.Reader named -> "be read by " + AccountName.of(named.reader());
             case Mandate.Allowance allowance ->
                 "let %s pay up to %s a month, as %s"
                         .formatted(AccountName.of(allowance.bookkeeper()), unit.format(allowance.credits()), name);

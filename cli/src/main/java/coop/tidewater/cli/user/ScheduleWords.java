@@ -1,12 +1,14 @@
 package coop.tidewater.cli.user;
 
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Dues;
 import coop.tidewater.client.Schedules;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.schedule.Escrow;
 import coop.tidewater.protocol.schedule.Schedule;
 import coop.tidewater.protocol.schedule.ScheduledBatch;
@@ -92,7 +94,7 @@ public final class ScheduleWords {
     }
 
     public static String of(Escrow escrow, Unit unit) {
-        return "%s from %s to %s%s, as row %d of \"%s\", held %s"
+        return "%s that %s has pledged to %s%s, as row %d of \"%s\", held %s"
                 .formatted(
                         unit.format(escrow.amount()),
                         AccountName.of(escrow.payer()),
@@ -118,6 +120,30 @@ public final class ScheduleWords {
 
     private static String purposeOf(String reference) {
         return reference.isEmpty() ? "" : " for \"" + Words.harmless(reference) + "\"";
+    }
+
+    /** That payer's rows which name an invoice that they cannot pay, and so stop a short list. */
+    public static List<String> obstaclesTo(ScheduledBatch part, long payer, Session session) {
+        Dues dues = session.duesOf(payer);
+        return part.payments().stream()
+                .filter(row -> row.payer() == payer
+                        && !row.isHeld()
+                        && !row.reference().isEmpty())
+                .flatMap(row -> dues
+                        .with(row.recipient())
+                        .find(new Debt.Invoice(row.recipient(), row.reference(), payer, 0))
+                        .filter(invoice -> invoice.consent() != Claim.Consent.DECLINED && invoice.left() < row.amount())
+                        .map(invoice -> "row %d stops them all, because %s has an invoice \"%s\" with only %s left. %s"
+                                .formatted(
+                                        row.row() + 1,
+                                        AccountName.of(row.recipient()),
+                                        Words.harmless(invoice.name()),
+                                        session.unit().format(invoice.left()),
+                                        invoice.isOpen() && invoice.consent() == Claim.Consent.OFFERED
+                                                ? "Decline that if it is not owed, or schedule other rows"
+                                                : "Schedule other rows"))
+                        .stream())
+                .toList();
     }
 
     public static String whyStuck(Schedules.Open open, Unit unit) {

@@ -205,6 +205,13 @@ public final class Outbox {
         new Volley<>(client, memberFor(account, key, all.size()), listener).send(all, _ -> 0);
     }
 
+    /** The same for what a {@link coop.tidewater.client.Billing} has left. The ledger takes each invoice once. */
+    public void bill(
+            long account, SigningKey key, List<Operation.ChangeClaim> all, Listening<Operation.ChangeClaim> listener)
+            throws IOException {
+        new Volley<>(client, memberFor(account, key, all.size()), listener).send(all, _ -> 0);
+    }
+
     /** The same for a schedule's proposal, or for what is due of any. The ledger pays each batch and each payout once. */
     public void schedule(
             long account, SigningKey key, List<Operation.OfSchedule> all, Listening<Operation.OfSchedule> listener)

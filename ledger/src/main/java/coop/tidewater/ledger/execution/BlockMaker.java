@@ -31,6 +31,9 @@ import java.util.function.Supplier;
 
 /** Turns rounds into blocks, one after the other, and holds each until it is certified. One block's roots may be hashed while the next one's actions run. */
 public final class BlockMaker {
+    /** The ledger's clock stops here, whatever the nodes' clocks show, so that no rule's deadline can overflow. */
+    public static final long LAST_MILLIS = 3L << 61;
+
     /** Actions are applied, chained into statements and encoded again in waves, whose records stay in the processor's cache meanwhile. */
     private static final int WAVE_POSITIONS = 16;
 
@@ -200,7 +203,7 @@ public final class BlockMaker {
     }
 
     private long blockMillisAt(long roundMillis) {
-        return Math.max(begun.timeMillis(), roundMillis);
+        return Math.max(begun.timeMillis(), Math.min(roundMillis, LAST_MILLIS));
     }
 
     private Hash eventsHashWith(List<CheckedEvent> events) {

@@ -106,6 +106,9 @@ public final class Database implements AutoCloseable {
         if (!hasTable("escrows")) {
             runScript("schedules.sql");
         }
+        if (!hasTable("paid_debts")) {
+            runScript("books.sql");
+        }
         if (!isSqlite) {
             keepNoSamplesOfTexts();
         }

@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down; and shows the mirror's pushes.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-h3tf3K/QksgtFIDpw+Msi7x1JP0XZI2S5+Cvc7HiDDE=";
+const PAGE_HASH = "sha256-HRJVp9RJWtcHcBN+tu1E3mWcOgygyb1iHrIYZssiicc=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 

@@ -21,6 +21,7 @@ import coop.tidewater.node.api.read.Reads;
 import coop.tidewater.node.api.request.Terms;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
+import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.NewKey;
@@ -409,6 +410,22 @@ class PrivateDoorTest {
         done(ANN, new Operation.Vote(ANN, new Motion.Appoint(Board.ofOfficers(trustees(), 2))));
 
         assertForbidden(clientOf(EVE, KEY).read(new Query.OfAccount(ANN), 0));
+    }
+
+    @Test
+    void aTreasurysReaderTakesItsQuorumAndIsRemovedByOneOfficer() {
+        SigningKey dees = SigningKey.generate();
+        done(DEE, new Operation.RotateKey(NewKey.forRotation(dees, DEE)));
+        done(ANN, new Operation.Vote(ANN, new Motion.Appoint(Board.ofOfficers(trustees(), 2))));
+        var naming = new Operation.Vote(ANN, new Motion.Grant(new Mandate.Reader(KEY.publicKey(), EVE)));
+        NodeClient auditor = clientOf(EVE, KEY);
+
+        done(CAI, naming);
+        assertForbidden(auditor.read(new Query.OfAccount(ANN), 0));
+        node.order(List.of(Action.sign(node.network, node.history(), DEE, dees, 1_000, 0, naming)));
+        assertThat(auditor.read(new Query.OfAccount(ANN), 0).join().value()).isPresent();
+        done(CAI, new Operation.Vote(ANN, new Motion.Cancel(Mandate.Reader.nameFor(EVE))));
+        assertForbidden(auditor.read(new Query.OfAccount(ANN), 0));
     }
 
     @Test

@@ -16,7 +16,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 
 /**
- * Leave to make payments that are fixed or bounded beforehand, or to quit the co-op. It belongs to the
+ * Leave to make payments that are fixed or bounded beforehand, to read a treasury, or to quit the co-op. It belongs to the
  * account, and outlives the key that it names.
  */
 public sealed interface Mandate {
@@ -43,6 +43,7 @@ public sealed interface Mandate {
             case 5 ->
                 new Allowance(PublicKey.decode(in), decodeName(in), in.varint(), in.varint(), in.varint(), in.varint());
             case 6 -> new Departure(PublicKey.decode(in), Departure.decodeCoop(in));
+            case 7 -> new Reader(PublicKey.decode(in), in.varint());
             default -> throw new MalformedException("there is no mandate of kind " + kind);
         };
     }
@@ -199,6 +200,34 @@ public sealed interface Mandate {
         public void encode(Encoder out) {
             key.encode(out.octet(5));
             out.text(name).varint(bookkeeper).varint(credits).varint(month).varint(spent);
+        }
+    }
+
+    /** Has private nodes show a treasury to that account. It gives no vote, and pays nothing. */
+    record Reader(PublicKey key, long reader) implements Mandate {
+        public static String nameFor(long reader) {
+            return "reader " + reader;
+        }
+
+        @Override
+        public String name() {
+            return nameFor(reader);
+        }
+
+        @Override
+        public boolean held() {
+            return false;
+        }
+
+        @Override
+        public boolean hasTermsOf(Mandate other) {
+            return other instanceof Reader that && reader == that.reader;
+        }
+
+        @Override
+        public void encode(Encoder out) {
+            key.encode(out.octet(7));
+            out.varint(reader);
         }
     }
 

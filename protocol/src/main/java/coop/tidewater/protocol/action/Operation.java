@@ -47,28 +47,25 @@ public sealed interface Operation
                 Operation.OfMembership,
                 Operation.InSpace,
                 Operation.OfFederation {
-    /** A movement of credits. Statements are made of these, so no rule may change a balance in any other way. */
-    record Credit(long payer, long recipient, long amount, String reference, Route route) {
-        /** Held credits are in neither balance, so only one of the two accounts gets a line. */
-        public enum Route {
-            DIRECT,
-            INTO_ESCROW,
-            OUT_OF_ESCROW
-        }
-
+    /**
+     * A movement of credits. Statements are made of these, so no rule may change a balance in any other way.
+     *
+     * @param behindEscrow if one side is {@link #ESCROW}, the held row's other party
+     */
+    record Credit(long payer, long recipient, long amount, String reference, long behindEscrow) {
         /** The payer of credits that are new. */
         public static final long NOBODY = -1;
 
+        /** The recipient of credits that are held, and their payer when they come out. So no program takes what is held for paid. */
+        public static final long ESCROW = -2;
+
         public Credit(long payer, long recipient, long amount, String reference) {
-            this(payer, recipient, amount, reference, Route.DIRECT);
+            this(payer, recipient, amount, reference, NOBODY);
         }
 
-        public boolean comesFrom(long account) {
-            return account == payer && route != Route.OUT_OF_ESCROW;
-        }
-
-        public boolean goesTo(long account) {
-            return account == recipient && route != Route.INTO_ESCROW;
+        /** One of its two sides, as a statement names it. */
+        public long shown(long side) {
+            return side == ESCROW ? behindEscrow : side;
         }
 
         public boolean isIssued() {

@@ -78,8 +78,7 @@ public record Payment(long payer, String run, int row, long recipient, long amou
         String shown = reference.isEmpty() ? run : reference;
         return Optional.of(
                 isHeld
-                        ? new Operation.Credit(
-                                payer, recipient, amount, shown + " (held)", Operation.Credit.Route.INTO_ESCROW)
+                        ? new Operation.Credit(payer, Operation.Credit.ESCROW, amount, shown + " (held)", recipient)
                         : new Operation.Credit(payer, recipient, amount, shown));
     }
 

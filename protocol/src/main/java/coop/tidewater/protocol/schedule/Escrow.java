@@ -63,11 +63,11 @@ public record Escrow(
         public Operation.Credit credit() {
             String shown = escrow.reference.isEmpty() ? escrow.name : escrow.reference;
             return new Operation.Credit(
-                    releases ? escrow.payer : escrow.recipient,
+                    Operation.Credit.ESCROW,
                     releases ? escrow.recipient : escrow.payer,
                     amount,
                     shown + (releases ? " (released)" : " (returned)"),
-                    Operation.Credit.Route.OUT_OF_ESCROW);
+                    releases ? escrow.payer : escrow.recipient);
         }
 
         public static Payout decode(Decoder in) {

@@ -55,6 +55,12 @@ public record RunRecord(long payer, RunId id, BitSet unpaid, BitSet skipping) {
                 .filter(run -> PaymentName.same(run.id.name(), name));
     }
 
+    /** Whether any run has that name's mark. Two names with one mark can be found, and the second must not take the first one's place. */
+    public static boolean hasMarkOf(Entries<Key, RunRecord> runs, String name) {
+        long folded = Key.of(name).folded;
+        return runs.from(new Key(folded, 0), 1).entries().stream().anyMatch(run -> run.getKey().folded == folded);
+    }
+
     public RunRecord withPaid(int batch, boolean hasSkipped) {
         var rest = (BitSet) unpaid.clone();
         rest.clear(batch);

@@ -53,12 +53,10 @@ public record StatementLine(
         Optional<Operation.Credit> moved = leaf.transaction().credit(leaf.outcome());
         if (moved.isPresent() && leaf.outcome().succeeded()) {
             Operation.Credit credit = moved.get();
-            if (!credit.isIssued() && credit.payer() != signer && credit.comesFrom(credit.payer())) {
+            if (credit.payer() >= 0 && credit.payer() != signer) {
                 party.accept(credit.payer());
             }
-            if (credit.recipient() != signer
-                    && credit.recipient() != credit.payer()
-                    && credit.goesTo(credit.recipient())) {
+            if (credit.recipient() >= 0 && credit.recipient() != signer && credit.recipient() != credit.payer()) {
                 party.accept(credit.recipient());
             }
         } else if (moved.isPresent() && leaf.outcome().verdict() == Verdict.PAYER_SHORT) {
@@ -72,14 +70,14 @@ public record StatementLine(
         long number = signer == account ? ((Action) leaf.transaction()).number() : NOT_SIGNED;
         Verdict verdict = leaf.outcome().verdict();
         Operation.Credit credit = leaf.transaction().credit(leaf.outcome()).orElse(null);
-        if (credit == null || !(credit.comesFrom(account) || credit.goesTo(account))) {
+        if (credit == null || (account != credit.payer() && account != credit.recipient())) {
             return new StatementLine(position, timeMillis, number, verdict, Flow.NONE, 0, 0, "");
         }
         boolean pays = account == credit.payer();
         Flow flow = verdict != Verdict.DONE || credit.payer() == credit.recipient()
                 ? Flow.UNMOVED
                 : pays ? Flow.PAID : credit.isIssued() ? Flow.ISSUED : Flow.RECEIVED;
-        long counterparty = pays ? credit.recipient() : credit.isIssued() ? signer : credit.payer();
+        long counterparty = credit.shown(pays ? credit.recipient() : credit.isIssued() ? signer : credit.payer());
         return new StatementLine(
                 position, timeMillis, number, verdict, flow, counterparty, credit.amount(), credit.reference());
     }

@@ -124,11 +124,13 @@ public final class AccessRules {
     }
 
     public Verdict vote(ActingAccount signer, long ward, Motion motion) {
-        // Or whoever gets that number later would be paid, or could pay.
+        // Or whoever gets that number later would be paid, or could pay or read.
         if ((motion instanceof Motion.Grant(Mandate.Monthly rent)
                         && records.accounts().get(rent.recipient()).isEmpty())
                 || (motion instanceof Motion.Grant(Mandate.Allowance allowance)
-                        && records.accounts().get(allowance.bookkeeper()).isEmpty())) {
+                        && records.accounts().get(allowance.bookkeeper()).isEmpty())
+                || (motion instanceof Motion.Grant(Mandate.Reader named)
+                        && records.accounts().get(named.reader()).isEmpty())) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
         if (motion instanceof Motion.Grant(Mandate.Monthly rent) && (isClosed(rent.recipient()) || isClosed(ward))) {

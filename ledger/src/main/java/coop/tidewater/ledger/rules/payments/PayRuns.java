@@ -68,11 +68,14 @@ public final class PayRuns {
     /** Whether that batch is still to be paid under the run's name. */
     Verdict checkName(long payer, RunId id, int batch) {
         RunRecord run = find(payer, id.name()).orElse(null);
-        if (run != null && run.id().isSameAs(id) && !run.unpaid().get(batch)) {
+        if (run == null) {
+            return RunRecord.hasMarkOf(trees.of(Sorts.RUNS, payer), id.name()) ? Verdict.RUN_DIFFERS : Verdict.DONE;
+        }
+        if (run.id().isSameAs(id) && !run.unpaid().get(batch)) {
             return Verdict.ALREADY_PAID;
         }
         // A row's receipt is found by the run's name, so all rows are paid under one spelling.
-        return run == null || run.id().equals(id) ? Verdict.DONE : Verdict.RUN_DIFFERS;
+        return run.id().equals(id) ? Verdict.DONE : Verdict.RUN_DIFFERS;
     }
 
     Optional<RunRecord> find(long payer, String name) {

@@ -75,7 +75,12 @@ record ScheduleBook(Trees trees, Meter meter) {
                 && trees.of(Sorts.ESCROWS, escrow.payer()).get(escrow.key()).equals(Optional.of(escrow));
     }
 
-    /** The caller has seen to the payer's room. */
+    /** A payer can find two names with one mark, and the second must not take the place of what the first still holds. */
+    boolean hasPlaceFor(Escrow escrow) {
+        return trees.of(Sorts.ESCROWS, escrow.payer()).get(escrow.key()).isEmpty();
+    }
+
+    /** The caller has seen to its place, and to the payer's room. */
     void add(Escrow escrow) {
         escrow.parties().forEach(party -> trees.of(Sorts.ESCROWS, party).put(escrow.key(), escrow));
         meter.hold(escrow.payer(), Prices.of(escrow));

@@ -197,7 +197,9 @@ public final class ScheduleRules {
         List<PayersShare> shares = schedule.payers().stream()
                 .map(payer -> new PayersShare(records, settlements, part, payer))
                 .toList();
-        verdict = checkShares(schedule, id, shares);
+        verdict = part.escrows().stream().allMatch(book::hasPlaceFor)
+                ? checkShares(schedule, id, shares)
+                : Verdict.RUN_DIFFERS;
         if (verdict != Verdict.DONE) {
             return Outcome.of(verdict);
         }

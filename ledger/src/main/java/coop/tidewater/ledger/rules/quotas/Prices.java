@@ -219,10 +219,13 @@ public final class Prices {
                 + Math.ceilDiv(run.unpaid().length(), Byte.SIZE);
     }
 
-    /** What an action draws from its allowance. */
+    /** What an action draws from its allowance. A schedule's rows are charged to its proposer, or any member could spend a mirror's allowance. */
     static long historyBytes(Action action, Outcome outcome) {
-        return action.wholeLength()
-                + (outcome.succeeded() ? PAYMENT_BYTES * action.operation().payments() : 0);
+        Operation operation = action.operation();
+        int rows = operation instanceof Operation.ProposeSchedule(ScheduledBatch part)
+                ? part.batch().payments()
+                : operation instanceof Operation.SendSchedule ? 0 : operation.payments();
+        return action.wholeLength() + (outcome.succeeded() ? PAYMENT_BYTES * rows : 0);
     }
 
     /** About what a node's disk holds for an action. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Payment;
 import coop.tidewater.protocol.action.Ruling;
@@ -112,10 +113,12 @@ public final class Json {
         putDetails(outcome, json);
         transaction.actor().ifPresent(account -> json.put("signer", AccountName.of(account)));
         transaction.credit(outcome).ifPresent(credit -> {
-            if (!credit.isIssued()) {
+            if (credit.payer() >= 0) {
                 json.put("payer", AccountName.of(credit.payer()));
             }
-            json.put("recipient", AccountName.of(credit.recipient()))
+            json.put(
+                            credit.recipient() == Operation.Credit.ESCROW ? "heldFor" : "recipient",
+                            AccountName.of(credit.shown(credit.recipient())))
                     .put("amount", credit.amount())
                     .put("reference", credit.reference());
         });

@@ -110,14 +110,16 @@ public final class Permissions {
     }
 
     private boolean reads(long reader, long account) {
-        return owns(reader, account) || isNamed(reader, account);
+        return owns(reader, account)
+                || accessOf(account).filter(access -> access.hasReader(reader)).isPresent()
+                || isNamed(reader, account);
     }
 
     private boolean owns(long reader, long account) {
         return reader == account || isTrustee(reader, account, Board::areOfficers);
     }
 
-    /** Only its officers say who reads a treasury, and they cannot strike off a reader whom its key has named. */
+    /** By one of its keys. That ends when it becomes a treasury, whose officers could not strike such a reader off. */
     private boolean isNamed(long reader, long account) {
         var query = new Query.OfEntry<>(Sorts.READERS, account, reader);
         return ledger.account(account).flatMap(Account::tree).isPresent()

@@ -1,0 +1,78 @@
+/** How long schedules, sheets of invoices and an accountant's statement take, through the command, the library and the page. */
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { expect, test } from "@playwright/test";
+import { FolderStore } from "../src/folder-store.ts";
+import {
+  accountName,
+  approvalOfSchedule,
+  billingOf,
+  changeClaim,
+  Dues,
+  Outbox,
+  paidDebtsOf,
+  sharesOfSheet,
+  statement,
+} from "../src/index.ts";
+import { found, timer } from "./large-coop.ts";
+import { Network } from "./network.ts";
+import { Person } from "./person.ts";
+
+const FIRST_MEMBER = 4;
+
+for (const rows of [10, 5_000]) {
+  test(`a sheet of ${rows} rows`, async ({ browser }) => {
+    test.setTimeout(900_000);
+    const [network, time] = [new Network(undefined, true), timer(rows)];
+    const file = test.info().outputPath("hours.csv");
+    const command = (line: string) =>
+      time(`commons ${line}`, () => network.commons(...line.split(" ").map((word) => (word === "FILE" ? file : word))));
+    const lines = Array.from(
+      { length: rows },
+      (_, row) => `#${accountName(BigInt(FIRST_MEMBER + row))},Member ${row},${10 + (row % 31)}.5\n`,
+    );
+    const buffer = Buffer.from(`account,name,hours\n${lines.join("")}`);
+    writeFileSync(file, buffer);
+    const total = 10 * rows;
+    try {
+      await found(network, rows);
+      await command("balance bob");
+      await command(`schedule add FILE --share ${total} --run Later --on 2099-01-01 --as bob`);
+      await command("schedule list bob");
+      await command("schedule cancel Later --as bob");
+      await command(`schedule add FILE --share ${total} --run Dividend --as bob`);
+      await command("statement bob");
+      await command("statement bob --names FILE");
+      await command("statement bob --debts");
+
+      const bob = network.member("bob");
+      const outbox = new Outbox(bob, new FolderStore(join(test.info().outputPath(), "outbox")));
+      const dues = new Dues(bob.client, bob.account);
+      const shares = await time("TypeScript: share", () => sharesOfSheet(buffer, BigInt(total)));
+      await time("TypeScript: propose, approve and send", async () => {
+        await outbox.schedule(await dues.schedules.proposalOf({ name: "Bonus", rows: shares }));
+        const open = await dues.schedules.find(bob.account, "Bonus");
+        await outbox.schedule(open ? [approvalOfSchedule(open)] : []);
+        await outbox.schedule((await dues.schedules.due()).operations);
+      });
+      const whole = await statement(bob.client, bob.account, {});
+      expect(whole.rows.filter(({ line }) => line.flow === "paid")).toHaveLength(2 * rows);
+      await time(`TypeScript: the debts of ${2 * rows} lines`, () => paidDebtsOf(bob.client, whole));
+
+      const person = await Person.arrive(browser, network, { key: "bob" });
+      await person.unfold("The books, with debts and names");
+      await time(`the page: the books of ${2 * rows} lines`, () => person.download("Save the books"));
+
+      await command(`claim invoice FILE Heating --share ${total} --as bob`);
+      await time("TypeScript: bill", async () => {
+        const bills = shares.map(({ recipient, amount }) =>
+          changeClaim(bob.account, "bill", { party: recipient, name: "Water", amount }),
+        );
+        await outbox.bill((await billingOf(dues, bills)).unsent);
+      });
+      expect(await dues.owedTo()).toHaveLength(2 * rows);
+    } finally {
+      await network.stop();
+    }
+  });
+}
