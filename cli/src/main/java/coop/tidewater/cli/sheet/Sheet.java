@@ -73,7 +73,8 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
                     require(weight >= 0, "a weight is not negative");
                     all.add(new Weighted(row.line(), row.account(ACCOUNT), weight, referenceIn(row)));
                 });
-        List<Long> shares = WeightedShares.of(total, all.stream().map(Weighted::weight).toList());
+        List<Long> shares =
+                WeightedShares.of(total, all.stream().map(Weighted::weight).toList());
         var rows = new ArrayList<Row>();
         for (int place = 0; place < all.size(); place++) {
             Weighted row = all.get(place);
