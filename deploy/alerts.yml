@@ -176,4 +176,4 @@ groups:
         for: 30m
         labels: {severity: warn}
         annotations:
-          summary: "Seat {{ $labels.seat }} {{ $labels.name | printf `%q` }} signs late or not at all, and so uses up some of the network's slack. Tell its operator: {{ $labels.contact | printf `%q` }}."
+          summary: "Seat {{ $labels.seat }}{{ with $labels.name }} {{ printf `%q` . }}{{ end }} signs late or not at all, and so uses up some of the network's slack. Tell its operator{{ with $labels.contact }}: {{ printf `%q` . }}{{ end }}."

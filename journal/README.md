@@ -395,6 +395,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [One decision, one vote](v4-one-decision-one-vote.md) Lists of changes, proxies, and why they lie outside the governance record
 - [An operator mends its own seat](v4-an-operator-mends-its-own-seat.md) New node keys without a vote, and their limits
 - [Trying lists, proxies and new keys](v4-trying-lists-proxies-and-new-keys.md) Five faults, what held, and 99 of 300 in the simulator
+- [`--json` failed in the real command](bug-json-lost-its-writer.md) A writer that was made late replaced it
 - [Seats have names](v4-seats-have-names.md) Cards, and how their text stays text
 - [Install like any server](v4-install-like-any-server.md) The Debian package, its libraries, and the alerts' receiver
 - [Officers and their voters](v4-officers-and-their-voters.md) Amendments are polls, ballots can be replaced, and voters can read
