@@ -48,14 +48,13 @@ public record NodeFolder(Path path) {
             "supranational.blst.jniResource",
             "com.amazon.corretto.crypto.provider.useExternalLib");
 
-    /** By this the launcher names the ahead-of-time cache, if there is one for these jars. */
+    /** By this the launcher names the ahead-of-time cache, if there is a whole one for these jars. */
     private static final String CACHE_PROPERTY = "commons.cache";
 
     public static final String CACHE_OPTION = "-XX:AOTCache=";
 
-    /** The JVM passes over a cache that is damaged or does not suit it, and need not say so. */
-    private static final List<String> CACHE_IF_SOUND =
-            List.of("-XX:+VerifySharedSpaces", "-Xlog:aot=off", "-Xlog:cds=off");
+    /** The JVM passes over a cache that does not suit it, and need not say so. */
+    private static final List<String> CACHE_IF_SUITED = List.of("-Xlog:aot=off", "-Xlog:cds=off");
 
     public NodeFolder {
         path = path.toAbsolutePath().normalize();
@@ -136,7 +135,7 @@ public record NodeFolder(Path path) {
                 .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
         Optional.ofNullable(System.getProperty(CACHE_PROPERTY)).ifPresent(cache -> {
             command.add(CACHE_OPTION + cache);
-            command.addAll(CACHE_IF_SOUND);
+            command.addAll(CACHE_IF_SUITED);
         });
         command.addAll(List.of(
                 "-XX:ActiveProcessorCount=" + cores,
