@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,6 +34,7 @@ public final class CellLog implements Store {
     private static final int PIECE_RECORDS = 1 << 10;
     private static final int PIECE_BITS = 24;
     private static final int SCAN_KEYS = 32 * PIECE_RECORDS;
+    private static final int LARGE_PIECE_BYTES = 256 * PIECE_RECORDS;
 
     /** A piece's entries, the newest first. Each is named by the number of its write. */
     private record Chain(
@@ -200,18 +203,20 @@ public final class CellLog implements Store {
             }
             // They are measured first. A run that grew would leave garbage of thrice the state's size at a start.
             var pieces = new ArrayList<Overlay>();
+            int firstPiece = (int) (firstKey / PIECE_RECORDS);
             int bytes = 0;
             long end = firstKey;
             for (; end < endOfLog && bytes < enoughBytes; end++) {
-                if (end == firstKey || end % PIECE_RECORDS == 0) {
-                    pieces.add(read((int) (end / PIECE_RECORDS)));
+                int piece = (int) (end / PIECE_RECORDS);
+                if (piece == firstPiece + pieces.size()) {
+                    int atOnce = Math.clamp((enoughBytes - bytes) / LARGE_PIECE_BYTES, 1, SCAN_KEYS / PIECE_RECORDS);
+                    pieces.addAll(read(piece, (int) Math.min(piece + atOnce, Math.ceilDiv(endOfLog, PIECE_RECORDS))));
                 }
-                bytes += pieces.getLast().lengths[(int) (end % PIECE_RECORDS)];
+                bytes += pieces.get(piece - firstPiece).lengths[(int) (end % PIECE_RECORDS)];
             }
             var run = Run.Builder.ofExactly(LOGGED, (int) (end - firstKey), bytes);
             for (long key = firstKey; key < end; key++) {
-                pieces.get((int) (key / PIECE_RECORDS - firstKey / PIECE_RECORDS))
-                        .addTo(run, key);
+                pieces.get((int) (key / PIECE_RECORDS) - firstPiece).addTo(run, key);
             }
             if (endOfLog < endKey && run.valueBytes() < enoughBytes) {
                 Run rest = below.range(LOGGED, endOfLog, endKey, enoughBytes - run.valueBytes());
@@ -220,17 +225,38 @@ public final class CellLog implements Store {
             return run.build();
         }
 
-        /** An entry that is lost leaves wrong records, which the state's root then shows. */
-        private Overlay read(int piece) {
-            var overlay = new Overlay();
-            for (Chain chain = frozen[piece]; chain != null; chain = chain.older) {
-                store.get(Table.CELL_LOG, chain.write << PIECE_BITS | piece).ifPresent(overlay::putBeneath);
-                if (chain.isWhole) {
-                    return overlay;
+        /**
+         * Neighbours' entries of one write lie side by side, so a cold disk gives them all in about the time of one. An entry that is lost
+         * leaves wrong records, which the state's root then shows.
+         */
+        private List<Overlay> read(int firstPiece, int endPiece) {
+            List<Overlay> overlays =
+                    Stream.generate(Overlay::new).limit(endPiece - firstPiece).toList();
+            var piecesByWrite = new TreeMap<Long, BitSet>();
+            var whole = new BitSet();
+            for (int place = 0; place < overlays.size(); place++) {
+                for (Chain chain = frozen[firstPiece + place]; chain != null; chain = chain.older) {
+                    piecesByWrite
+                            .computeIfAbsent(chain.write, _ -> new BitSet())
+                            .set(place);
+                    whole.set(place, chain.isWhole);
                 }
             }
-            overlay.putBeneath(below.range(LOGGED, (long) piece * PIECE_RECORDS, (piece + 1L) * PIECE_RECORDS));
-            return overlay;
+            piecesByWrite.descendingMap().forEach((write, places) -> {
+                long base = write << PIECE_BITS | firstPiece;
+                Run entries = store.getAll(Table.CELL_LOG, base + places.nextSetBit(0), base + places.length());
+                for (int i = 0; i < entries.size(); i++) {
+                    int place = (int) (entries.key(i) - base);
+                    if (places.get(place)) {
+                        overlays.get(place).putEntryBeneath(entries, i);
+                    }
+                }
+            });
+            for (int place = whole.nextClearBit(0); place < overlays.size(); place = whole.nextClearBit(place + 1)) {
+                long first = (long) (firstPiece + place) * PIECE_RECORDS;
+                overlays.get(place).putBeneath(below.range(LOGGED, first, first + PIECE_RECORDS));
+            }
+            return overlays;
         }
 
         @Override
@@ -246,11 +272,12 @@ public final class CellLog implements Store {
         private final int[] starts = new int[PIECE_RECORDS];
         private final int[] lengths = new int[PIECE_RECORDS];
 
-        void putBeneath(byte[] entry) {
-            for (var in = new Decoder(entry); in.remaining() > 0; ) {
+        void putEntryBeneath(Run entries, int index) {
+            byte[] source = entries.values();
+            for (var in = new Decoder(source, entries.start(index), entries.length(index)); in.remaining() > 0; ) {
                 int place = in.varint(PIECE_RECORDS - 1);
-                int length = in.varint(entry.length);
-                putBeneath(place, entry, in.skip(length), length);
+                int length = in.varint(source.length);
+                putBeneath(place, source, in.skip(length), length);
             }
         }
 
