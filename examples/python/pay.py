@@ -3,11 +3,13 @@
     commons mirror --account alice --pay-as alice &
     python3 pay.py .commons/port.token 8901 order-17 0-98 1-95 25
 
-Run it again with the same order, after any failure or none: it pays once.
+Run it again with the same order, after any failure or none: it never pays twice.
 """
 
+import argparse
 import http.client
 import json
+import re
 import sys
 import time
 from pathlib import Path
@@ -50,9 +52,30 @@ class Port:
         return content
 
 
-def main(token_file: str, port_number: str, order: str, payer: str, payee: str, amount: str) -> int:
-    port = Port(Path(token_file), int(port_number))
-    transfer = {"kind": "transfer", "from": payer, "to": payee, "amount": int(amount), "reference": order}
+def order_name(written: str) -> str:
+    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._:-]{0,63}", written):
+        raise argparse.ArgumentTypeError("use at most 64 of A-Z, a-z, 0-9 and . _ : -")
+    return written
+
+
+def smallest_parts(written: str) -> int:
+    if not re.fullmatch(r"[0-9]+", written):
+        raise argparse.ArgumentTypeError("use digits only, in the unit's smallest part: 1801.50 is 180150")
+    return int(written)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description="Pays an order at most once.")
+    parser.add_argument("token_file", type=Path)
+    parser.add_argument("port", type=int)
+    parser.add_argument("order", type=order_name)
+    parser.add_argument("payer")
+    parser.add_argument("payee")
+    parser.add_argument("amount", type=smallest_parts)
+    given = parser.parse_args()
+
+    port, order = Port(given.token_file, given.port), given.order
+    transfer = {"kind": "transfer", "from": given.payer, "to": given.payee, "amount": given.amount, "reference": order}
     answer = port.perform(order, transfer, deadline_seconds=20)
     if answer["status"] != 200:
         print(f"{answer.get('outcome') or answer['error']}: {answer['detail']}")
@@ -63,4 +86,4 @@ def main(token_file: str, port_number: str, order: str, payer: str, payee: str, 
 
 
 if __name__ == "__main__":
-    sys.exit(main(*sys.argv[1:]))
+    sys.exit(main())

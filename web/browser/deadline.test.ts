@@ -67,3 +67,13 @@ test("a deadline ends in a receipt or a proof, whatever the node and the device'
   for (const bad of [0, 1_999, 300_001, 8_000.5, Number.NaN])
     await expect(ann.actWithin(PAYMENT, bad)).rejects.toThrow(RangeError);
 });
+
+test("a new client signs nothing into a stall", async ({ network }) => {
+  const ann = network.member("alice");
+  await ann.act(PAYMENT);
+  for (const node of [2, 3]) network.signal(node, "SIGSTOP");
+  await new Promise((resume) => setTimeout(resume, 6_000));
+
+  const late = new Member(new Client({ network: network.id, nodes: network.urls.slice(0, 2) }), ann.account, ann.key);
+  expect(await late.actWithin(PAYMENT, 4_000, { patienceMillis: 2_000 })).toEqual({ kind: "unsent" });
+});

@@ -60,7 +60,7 @@ export class Deadline {
       const timer = setTimeout(() => stop.abort(new TooLate()), this.millisToSign);
       try {
         const prepared = await steps(stop.signal);
-        if (!time.isFresh) await time.passing(time.newest, stop.signal);
+        while (!time.isFresh) await time.passing(time.newest, stop.signal);
         return prepared;
       } finally {
         clearTimeout(timer);

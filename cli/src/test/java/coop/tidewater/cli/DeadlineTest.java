@@ -12,6 +12,10 @@ import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.UnsettledException;
+import coop.tidewater.client.outbox.Intention;
+import coop.tidewater.client.outbox.Outbox;
+import coop.tidewater.client.outbox.OutboxException;
+import coop.tidewater.client.outbox.Sent;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Frame;
@@ -23,8 +27,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -125,32 +131,61 @@ class DeadlineTest {
 
     @Test
     void anOldBlockCostsOneMoreSignatureAndNoOldNumberIsSignedAgain() throws IOException, InterruptedException {
-        var read = new Request.Read(new Query.OfAccount(2), 0);
-        var isFirst = new AtomicBoolean(true);
+        var replayed = new AtomicInteger();
         var old = new CopyOnWriteArrayList<byte[]>();
         try (var recorder = new FalseNode(asked -> {
                     old.add(network.ask(asked));
-                    return old.getFirst();
+                    return old.getLast();
                 });
                 LedgerClient earlier = clientOf(recorder);
                 var liar = new FalseNode(asked -> {
                     note(asked);
-                    return isFirst.getAndSet(false) && asked.request().equals(read)
-                            ? old.getFirst()
+                    return asked.request() instanceof Request.Read && replayed.get() < old.size()
+                            ? old.get(replayed.getAndIncrement())
                             : network.ask(asked);
                 });
                 LedgerClient client = clientOf(liar);
                 LedgerClient honest = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD)) {
+            // One old block by itself is not taken for the present, so the liar shows time passing.
             long freeThen = carolAt(earlier).nextNumber();
+            for (long firstMillis = earlier.clock().newestBlockMillis();
+                    earlier.clock().newestBlockMillis() == firstMillis; ) {
+                Thread.sleep(200);
+                carolAt(earlier);
+            }
             while (honest.clock().newestBlockMillis() < earlier.clock().newestBlockMillis() + 9_000) {
                 honest.act(carolAt(honest), PAYMENT, inSeconds(8)).join();
                 Thread.sleep(1_000);
             }
 
+            while (replayed.get() < old.size() - 1) {
+                carolAt(client);
+            }
+            Thread.sleep(1_100);
             assertThat(client.act(carolAt(client), PAYMENT, inSeconds(10)).join())
                     .isInstanceOf(Ending.Applied.class);
             assertThat(heard.stream().map(Action::id).distinct()).hasSize(2);
             assertThat(heard.getFirst().number()).isGreaterThan(freeThen);
+        }
+    }
+
+    @Test
+    void aNewClientSignsNothingIntoAStall() throws InterruptedException {
+        var last = new CopyOnWriteArrayList<byte[]>();
+        try (var stalled = new FalseNode(asked -> {
+                    if (last.isEmpty()) {
+                        last.add(network.ask(asked));
+                    }
+                    return note(asked) ? new byte[0] : last.getFirst();
+                });
+                LedgerClient earlier = clientOf(stalled);
+                LedgerClient client = clientOf(stalled, Patience.STANDARD.givingUpAfter(Duration.ofSeconds(5)))) {
+            carolAt(earlier);
+            Thread.sleep(5_000);
+
+            assertThat(client.act(carolAt(client), PAYMENT, inSeconds(4)).join())
+                    .isEqualTo(Ending.Never.UNSENT);
+            assertThat(heard).isEmpty();
         }
     }
 
@@ -177,6 +212,38 @@ class DeadlineTest {
         }
         assertThat(network.fails(pay + "8 --sign-only")).contains("--deadline is for");
         assertThat(network.succeeds("balance alice")).contains(" 993 credits");
+    }
+
+    @Test
+    void tooLateIsNotSaidOfAPaymentThatAnotherCallHasMadeMeanwhile(@TempDir Path till) throws IOException {
+        Wallet.Key key = network.wallet().key("carol");
+        var intent = Intention.of(key.account().orElseThrow(), key.secret(), new Operation.Transfer(1, 11));
+        var isWaiting = new CompletableFuture<Boolean>();
+        var isPaid = new CompletableFuture<Boolean>();
+        long silentUntilMillis = System.currentTimeMillis() + 9_000;
+        try (LedgerClient honest = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD);
+                var slow = new FalseNode(asked -> {
+                    isWaiting.complete(true);
+                    return isPaid.isDone() && System.currentTimeMillis() > silentUntilMillis
+                            ? network.ask(asked)
+                            : new byte[0];
+                });
+                LedgerClient client = clientOf(slow)) {
+            var stalled = new Outbox(client, till);
+            var answer = new FutureTask<>(() -> stalled.perform(intent, inSeconds(8)));
+            Thread.startVirtualThread(answer);
+            isWaiting.join();
+            Sent paid = new Outbox(honest, till).perform(intent);
+            isPaid.complete(true);
+
+            assertThatThrownBy(answer::get)
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            OutboxException.class,
+                            refused -> assertThat(refused.isDefinite()).isFalse())
+                    .hasMessage("an equal action is done, at position "
+                            + paid.receipt().position());
+        }
     }
 
     /** It passes reads on, and does this with actions. */

@@ -12,7 +12,9 @@ import coop.tidewater.client.outbox.Outbox;
 import coop.tidewater.mirror.port.PortServer;
 import coop.tidewater.node.config.LoopbackPorts;
 import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -143,6 +145,9 @@ class PortTest {
         assertThat(statusOf(caller.perform("bad", transfer(CAROL, BOB, 1, "")))).isEqualTo(403);
         assertThat(statusOf(caller.perform("bad", good + " ".repeat(1 << 20)))).isEqualTo(413);
         assertThat(statusOf(caller.perform("bad", ""))).isEqualTo(400);
+        assertThat(caller.perform("bad", transfer(ALICE, BOB, 1, ", \"treasury\": \"2-92\""))
+                        .toString())
+                .contains("400", "needs a reference");
         assertThat(statusOf(caller.send(caller.posting(path + "?deadline=1", "bad", good))))
                 .isEqualTo(400);
         String batch =
@@ -214,6 +219,60 @@ class PortTest {
         assertThat(statusOf(caller.perform("after-kills", transfer(ALICE, BOB, 1, ""))))
                 .isEqualTo(200);
         assertThat(balanceOf(CAROL)).isEqualTo(1_000 - lanes * each);
+    }
+
+    @Test
+    void anOldOrLostStorePaysNoKeyAgain(@TempDir Path folder) throws IOException, InterruptedException {
+        long before = balanceOf(ALICE);
+        Path first = folder.resolve("first");
+        Path restored = Files.createDirectory(folder.resolve("restored"));
+        Map<String, String> later = Map.of(
+                "bare", transfer(ALICE, BOB, 2, ""),
+                "sealed", transfer(ALICE, BOB, 3, ", \"reference\": \"Tea\""),
+                "plain", transfer(ALICE, BOB, 3, ", \"reference\": \"Jam\", \"public\": true"));
+        try (var port = serverOf(client, first)) {
+            var program = new PortCaller(first, port.port());
+            assertThat(statusOf(program.perform("early", transfer(ALICE, BOB, 1, ""))))
+                    .isEqualTo(200);
+            // By another program, since closing a file gives up this one's lock of it.
+            assertThat(new ProcessBuilder("cp", first.resolve("port.db").toString(), restored.toString())
+                            .start()
+                            .waitFor())
+                    .isZero();
+            for (var each : later.entrySet()) {
+                String path = "/v1/operations" + (each.getKey().equals("bare") ? "?deadline=30" : "");
+                assertThat(statusOf(program.insist(path, each.getKey(), each.getValue())))
+                        .isEqualTo(200);
+            }
+        }
+
+        int starts = 0;
+        for (Path damaged : List.of(restored, folder.resolve("lost"), restored)) {
+            try (var port = serverOf(client, damaged)) {
+                var program = new PortCaller(damaged, port.port());
+                assertThat(statusOf(program.perform("early", transfer(ALICE, BOB, 1, ""))))
+                        .isEqualTo(damaged.equals(restored) ? 200 : 409);
+                for (var each : later.entrySet()) {
+                    assertThat(program.perform(each.getKey(), each.getValue()).toString())
+                            .contains("409", "paid-before", "position");
+                }
+                String other = transfer(ALICE, BOB, 3, ", \"reference\": \"Order " + ++starts + "\"");
+                assertThat(statusOf(program.perform("other" + starts, other))).isEqualTo(200);
+            }
+        }
+        assertThat(balanceOf(ALICE)).isEqualTo(before - 9 - 3 * starts);
+    }
+
+    @Test
+    void theStoreOfAnotherNetworkIsRefused(@TempDir Path folder) throws IOException {
+        serverOf(client, folder).close();
+        try (var silent = new FalseNode(_ -> new byte[0]);
+                var other = LedgerClient.of(
+                        Hash.of(new Encoder().text("another")),
+                        List.of(Endpoint.parse(silent.listen())),
+                        Patience.STANDARD)) {
+            assertThatThrownBy(() -> serverOf(other, folder).close()).hasMessageContaining("another network");
+        }
     }
 
     private interface Lane<T> {

@@ -23,15 +23,26 @@ public final class LedgerClock {
     private static final AtomicLong NEXT_MARK = new AtomicLong(new SecureRandom().nextInt(MARKS));
 
     /** A deadline has room for only so many. */
-    private static final int SHORT_MARKS = 1 << 9;
+    public static final int SHORT_MARKS = 1 << 9;
 
     /** An idle network makes a block about once a second. */
     private static final long FRESH_MILLIS = 2_000;
 
-    /** The newest block's time, and the elapsed time at which it was first seen. */
-    private record Sighting(long blockMillis, long seenMillis) {}
+    /** An idle network's block time lags by up to three seconds. */
+    private static final long MOST_LAG_MILLIS = 4_000;
 
-    private volatile Sighting newest = new Sighting(0, Attempts.nowMillis() - FRESH_MILLIS);
+    /** By then each node has been asked, so a later block is no longer just the last one of a node that was further on. */
+    private static final long LEAST_STEADY_MILLIS = 1_000;
+
+    /**
+     * The newest block's time, and the elapsed time at which it was first seen.
+     *
+     * @param steadySinceMillis the elapsed time since which block time has kept pace with it
+     * @param wasCurrent that was long enough, or the device's clock agreed. A stalled network's last block shows neither
+     */
+    private record Sighting(long blockMillis, long seenMillis, long steadySinceMillis, boolean wasCurrent) {}
+
+    private volatile Sighting newest = new Sighting(0, Attempts.nowMillis(), Attempts.nowMillis(), false);
 
     private final Supplier<HistoryId> history;
 
@@ -51,13 +62,20 @@ public final class LedgerClock {
 
     synchronized void saw(BlockHeader block) {
         if (block.timeMillis() > newest.blockMillis) {
-            newest = new Sighting(block.timeMillis(), Attempts.nowMillis());
+            long nowMillis = Attempts.nowMillis();
+            long steadySinceMillis = Math.abs(block.timeMillis() - estimateMillis()) < MOST_LAG_MILLIS
+                    ? newest.steadySinceMillis
+                    : nowMillis;
+            boolean isCurrent = Math.abs(block.timeMillis() - System.currentTimeMillis()) < MOST_LAG_MILLIS
+                    || nowMillis - steadySinceMillis >= LEAST_STEADY_MILLIS;
+            newest = new Sighting(block.timeMillis(), nowMillis, steadySinceMillis, isCurrent);
         }
     }
 
     /** Whether a new block has been seen just now. */
     public boolean isFresh() {
-        return Attempts.nowMillis() - newest.seenMillis < FRESH_MILLIS;
+        Sighting last = newest;
+        return last.wasCurrent && Attempts.nowMillis() - last.seenMillis < FRESH_MILLIS;
     }
 
     /** Block time by now, if it has run on. A node can make this too early, by showing an old block, but never too late. */
@@ -75,8 +93,17 @@ public final class LedgerClock {
      * make an action's bytes new: its number must, by coming from an outbox or from {@link LedgerClient#act}.
      */
     public long expiryFor(Deadline deadline) {
-        long latest = estimateMillis() + deadline.life().toMillis();
-        return Math.max(1, latest - Math.floorMod(latest - NEXT_MARK.getAndIncrement(), SHORT_MARKS));
+        return expiryFor(deadline, NEXT_MARK.getAndIncrement());
+    }
+
+    /** The same, for a caller that chooses what it is modulo {@link #SHORT_MARKS}. */
+    public long expiryFor(Deadline deadline, long mark) {
+        return marked(estimateMillis() + deadline.life().toMillis(), mark);
+    }
+
+    /** The last time up to that one which ends in the mark. */
+    public static long marked(long latestMillis, long mark) {
+        return Math.max(1, latestMillis - Math.floorMod(latestMillis - mark, SHORT_MARKS));
     }
 
     /** The one that new actions and links name. */

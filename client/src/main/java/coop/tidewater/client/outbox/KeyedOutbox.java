@@ -4,6 +4,8 @@ import coop.tidewater.client.Deadline;
 import coop.tidewater.client.Ending;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.LedgerClock;
+import coop.tidewater.client.Member;
 import coop.tidewater.client.outbox.KeyedStore.Filed;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
@@ -44,6 +47,7 @@ public final class KeyedOutbox {
     private final KeyedStore store;
     private final NumberBlocks numbers;
     private final NamedLines lines;
+    private final LostKeys lostKeys;
     private final Map<String, Flight> flights = new ConcurrentHashMap<>();
 
     public KeyedOutbox(LedgerClient client, Outbox outbox, KeyedStore store) {
@@ -52,6 +56,7 @@ public final class KeyedOutbox {
         this.store = store;
         this.numbers = new NumberBlocks(outbox);
         this.lines = new NamedLines(client);
+        this.lostKeys = new LostKeys(client, store);
     }
 
     /**
@@ -111,10 +116,15 @@ public final class KeyedOutbox {
         var filed = new Filed(request, Optional.empty(), Optional.empty(), Optional.of(Ending.Never.UNSENT));
         for (int displacements = 0; ; ) {
             var opening = new AtomicReference<Opening>();
-            Action action;
+            var mark = new AtomicInteger();
+            UnsignedAction draft;
             try {
-                action = UnsignedAction.signInTime(
-                        client, deadline, () -> outbox.draftAnew(intent.get(), numbers, lines, opening::set));
+                draft = UnsignedAction.inTime(client, deadline, () -> {
+                    Intention meant = intent.get();
+                    mark.set(LostKeys.markOf(key, meant.key()));
+                    lostKeys.requireUnpaid(meant, mark.get());
+                    return outbox.draftAnew(meant, numbers, lines, opening::set);
+                });
             } catch (OutboxException e) {
                 if (!(e.reason() instanceof OutboxException.TooLate)) {
                     throw e;
@@ -123,6 +133,9 @@ public final class KeyedOutbox {
                 store.put(key, filed);
                 return filed;
             }
+            LedgerClock clock = client.clock();
+            Action action = draft.sign(deadline.map(end -> clock.expiryFor(end, mark.get()))
+                    .orElseGet(() -> LedgerClock.marked(clock.expiryAfter(Member.LIFETIME), mark.get())));
             filed = new Filed(request, Optional.of(action), Optional.ofNullable(opening.get()), Optional.empty());
             store.put(key, filed);
             Fate fate = new Dispatch(client, action).settle();
@@ -136,12 +149,13 @@ public final class KeyedOutbox {
         }
     }
 
-    private Filed finish(String key, Filed filed) {
+    private Filed finish(String key, Filed filed) throws IOException {
         Ending ending = filed.ending().orElse(null);
         if (ending instanceof Ending.Never || (ending instanceof Ending.Applied applied && stands(applied))) {
             return filed;
         }
         Action action = filed.action().orElseThrow();
+        lostKeys.search(action.signer());
         return noted(key, filed.endedBy(Ending.of(action, new Dispatch(client, action).settle())));
     }
 

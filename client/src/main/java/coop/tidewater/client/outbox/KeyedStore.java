@@ -5,7 +5,9 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** What a {@link KeyedOutbox} keeps under each key. It serves one outbox, from any number of threads, and forgets nothing. */
 public interface KeyedStore {
@@ -20,6 +22,20 @@ public interface KeyedStore {
             return new Filed(request, action, opening, Optional.of(end));
         }
     }
+
+    /** A payment on the ledger that is under no key here: another device's, or one that was made since this copy of the store. */
+    record Unfiled(long position, long timeMillis, long payee, long amount) {}
+
+    /**
+     * @param timeMillis of the newest of the signer's receipts here, or 0
+     * @param openNumbers of its actions that have no ending
+     */
+    record Extent(long timeMillis, Set<Long> openNumbers) {}
+
+    Extent extentOf(long signer) throws IOException;
+
+    /** Keeps these, and gives all of the signer's that have been kept and are that recent. */
+    List<Unfiled> addUnfiled(long signer, List<Unfiled> found, long sinceMillis) throws IOException;
 
     Optional<Filed> find(String key) throws IOException;
 

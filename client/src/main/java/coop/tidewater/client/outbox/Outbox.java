@@ -163,7 +163,15 @@ public final class Outbox {
             }
             Action action;
             try {
-                action = UnsignedAction.signInTime(client, deadline, () -> draft(intent, newAfter(last, intent)));
+                var draft = UnsignedAction.inTime(client, deadline, () -> draft(intent, newAfter(last, intent)));
+                action = deadline.map(end -> draft.sign(client.clock().expiryFor(end)))
+                        .orElseGet(draft::sign);
+            } catch (OutboxException e) {
+                // "Too late" must not hide an equal one that another call has sent meanwhile.
+                if (e.isDefinite() && !folder.hasOnly(equal, last, intent)) {
+                    continue;
+                }
+                throw e;
             } catch (CompletionException e) {
                 boolean isKeyGone =
                         e.getCause() instanceof LedgerException cause && cause.code() == Problem.Code.WRONG_KEY;

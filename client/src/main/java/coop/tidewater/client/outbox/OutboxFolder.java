@@ -130,12 +130,24 @@ public record OutboxFolder(Path path, Hash network) {
      */
     boolean keepAfter(List<Action> known, Optional<Sent> last, Action action, Predicate<Action> isEqual)
             throws IOException {
-        return inTurn(path, () -> {
-            Set<Hash> ids = known.stream().map(Action::id).collect(Collectors.toSet());
-            return actionsIn(PENDING, isEqual).stream().map(Action::id).allMatch(ids::contains)
-                    && positionOf(lastDone(action.signer(), action.operation())) == positionOf(last)
-                    && keepInTurn(action);
-        });
+        return inTurn(
+                path, () -> hasOnly(known, last, action.signer(), action.operation(), isEqual) && keepInTurn(action));
+    }
+
+    /** The same look, which keeps nothing. */
+    boolean hasOnly(List<Action> known, Optional<Sent> last, Intention intent) throws IOException {
+        return inTurn(
+                path,
+                () -> hasOnly(
+                        known, last, intent.account(), intent.operation(), action -> intent.isMetBy(action, this)));
+    }
+
+    private boolean hasOnly(
+            List<Action> known, Optional<Sent> last, long account, Operation operation, Predicate<Action> isEqual)
+            throws IOException {
+        Set<Hash> ids = known.stream().map(Action::id).collect(Collectors.toSet());
+        return actionsIn(PENDING, isEqual).stream().map(Action::id).allMatch(ids::contains)
+                && positionOf(lastDone(account, operation)) == positionOf(last);
     }
 
     /** Of the closed actions of the account that ask for this. It reads one file, however many there are. */

@@ -20,18 +20,22 @@ record UnsignedAction(Member member, Operation operation) {
         return member.sign(operation);
     }
 
-    /** @throws OutboxException if the deadline leaves no time */
-    static Action signInTime(
+    Action sign(long expiryMillis) {
+        return member.sign(operation, expiryMillis);
+    }
+
+    /** @throws OutboxException if the deadline leaves no time to sign it */
+    static UnsignedAction inTime(
             LedgerClient client, Optional<Deadline> deadline, OutboxFolder.Step<UnsignedAction> drafting)
             throws IOException {
         if (deadline.isEmpty()) {
-            return drafting.take().sign();
+            return drafting.take();
         }
         UnsignedAction draft = within(deadline.get().millisToSign(), drafting);
         if (!client.awaitNewBlock(deadline.get()).join()) {
             throw new OutboxException(new OutboxException.TooLate());
         }
-        return draft.member.sign(draft.operation, client.clock().expiryFor(deadline.get()));
+        return draft;
     }
 
     private static UnsignedAction within(long millis, OutboxFolder.Step<UnsignedAction> drafting) throws IOException {

@@ -8,6 +8,7 @@
  * OutboxFolder     the files, written by WholeFile
  * Sent             the answer; OutboxException says why there is none
  * KeyedOutbox      the same for requests that their caller names, in a KeyedStore, with NumberBlocks and NamedLines
+ * LostKeys         knows the repeat of a payment that an old copy of that store lacks
  * </pre>
  */
 package coop.tidewater.client.outbox;

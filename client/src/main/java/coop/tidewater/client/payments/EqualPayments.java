@@ -98,10 +98,15 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
     }
 
     private boolean mayPay(StatementLine line, Operation.Transfer terms) {
+        return mayPay(line, terms, new SealedReferences(client, payer));
+    }
+
+    /** A reference that does not open may be any. */
+    public static boolean mayPay(StatementLine line, Operation.Transfer terms, SealedReferences ofPayer) {
         return line.flow() == StatementLine.Flow.PAID
                 && line.counterparty() == terms.recipient()
                 && line.amount() == terms.amount()
                 && (PaymentName.same(ClaimReference.of(line.reference()), terms.reference())
-                        || new SealedReferences(client, payer).mayBeCalled(line, terms.reference()));
+                        || ofPayer.mayBeCalled(line, terms.reference()));
     }
 }

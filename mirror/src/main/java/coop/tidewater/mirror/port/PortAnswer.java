@@ -9,6 +9,7 @@ import coop.tidewater.client.outbox.OutboxException;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.statement.StatementLine;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -69,7 +70,15 @@ record PortAnswer(int status, ObjectNode json) {
                 offers.stream().map(due -> due.claim().name()).distinct().forEach(names::add);
                 yield answer;
             }
-            case OutboxException.PaidBefore _ -> error(409, "paid-before", String.valueOf(refused.getMessage()));
+            case OutboxException.PaidBefore(StatementLine line) -> {
+                PortAnswer answer = error(
+                        409,
+                        "paid-before",
+                        "the statement shows the very same payment, which " + PortServer.STORE_FILE
+                                + " lacks. If you mean one more, give it another key and reference");
+                answer.json.put("position", line.position());
+                yield answer;
+            }
             default -> error(503, "unknown", refused.getMessage() + REPEAT);
         };
     }

@@ -15,6 +15,7 @@ import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
@@ -78,10 +79,10 @@ public record PortOperation(
         try {
             Optional<SharedLink.PaymentRequest> link =
                     kind.equals("payLink") ? Optional.of(linkIn(json, amount.longValue())) : Optional.empty();
-            return new PortOperation(
+            var asked = new PortOperation(
                     from,
                     json.has("treasury") ? accountIn(json, "treasury") : from,
-                    link.map(asked -> new Operation.Transfer(asked.account(), amount.longValue(), asked.reference()))
+                    link.map(shared -> new Operation.Transfer(shared.account(), amount.longValue(), shared.reference()))
                             .orElseGet(() -> new Operation.Transfer(
                                     accountIn(json, "to"),
                                     amount.longValue(),
@@ -89,6 +90,9 @@ public record PortOperation(
                     link,
                     flagIn(json, "public"),
                     flagIn(json, "besideDebts"));
+            // The protocol refuses some only now, and a batch must be checked whole before any of it is signed.
+            asked.operationAt(() -> 0);
+            return asked;
         } catch (MalformedException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
@@ -105,23 +109,28 @@ public record PortOperation(
     /** It blocks. */
     Intention intentionOf(SigningKey key, LedgerClient client) {
         link.ifPresent(asked -> check(asked, client));
-        Intention plain = Intention.of(from, key, operationAt(client));
+        Intention plain = Intention.of(
+                from,
+                key,
+                operationAt(() -> client.readNewest(new Query.OfCard(payer))
+                        .join()
+                        .block()
+                        .timeMillis()));
         Intention shown = isPublic ? plain.withPublicReference() : plain;
         return isBesideDebts ? shown.besideRent() : shown;
     }
 
-    private Operation operationAt(LedgerClient client) {
+    private Operation operationAt(LongSupplier nowMillis) {
         if (link.flatMap(SharedLink.PaymentRequest::debt).isPresent()) {
             return link.orElseThrow().paymentBy(from, payer, terms.amount());
         }
         if (payer == from) {
             return terms;
         }
-        long nowMillis =
-                client.readNewest(new Query.OfCard(payer)).join().block().timeMillis();
         return new Operation.PayFrom(
                 payer,
-                new Operation.PayRequest(terms.recipient(), terms.amount(), terms.reference(), nowMillis / 1000));
+                new Operation.PayRequest(
+                        terms.recipient(), terms.amount(), terms.reference(), nowMillis.getAsLong() / 1000));
     }
 
     private static void check(SharedLink.PaymentRequest link, LedgerClient client) {

@@ -43,6 +43,7 @@ public final class PortServer implements AutoCloseable {
     private static final int LEAST_TOKEN_CHARACTERS = 32;
     private static final String OF_JSON = "application/json";
     private static final Pattern LOCAL_HOST = Pattern.compile("(?i)(127\\.0\\.0\\.1|localhost)(:[0-9]{1,5})?");
+    private static final Pattern BEARER = Pattern.compile("(?i)bearer (.*)");
     private static final Pattern OF_KEY = Pattern.compile("/v1/operations/([^/]*)(/receipt)?");
     private static final Pattern DEADLINE = Pattern.compile("deadline=([0-9]{1,9})");
 
@@ -60,7 +61,7 @@ public final class PortServer implements AutoCloseable {
         }
     }
 
-    private final byte[] authorization;
+    private final byte[] token;
     private final SqliteKeys store;
     private final PortCalls calls;
     private final HttpServer server;
@@ -69,8 +70,8 @@ public final class PortServer implements AutoCloseable {
     public PortServer(int port, LedgerClient client, Outbox outbox, Map<Long, SigningKey> signers) throws IOException {
         Path folder = outbox.folder().path();
         signers.forEach(client::readAs);
-        authorization = ("Bearer " + tokenIn(folder)).getBytes(UTF_8);
-        store = new SqliteKeys(folder.resolve(STORE_FILE));
+        token = tokenIn(folder).getBytes(UTF_8);
+        store = new SqliteKeys(folder.resolve(STORE_FILE), client.verifier().network());
         calls = new PortCalls(client, new KeyedOutbox(client, outbox, store), signers);
         try {
             server = SmallServer.start(
@@ -134,7 +135,8 @@ public final class PortServer implements AutoCloseable {
                 return new Served(200, OF_JSON, in.readAllBytes());
             }
         }
-        if (!MessageDigest.isEqual(authorization, only("authorization", headers).getBytes(UTF_8))) {
+        Matcher bearer = BEARER.matcher(only("authorization", headers));
+        if (!bearer.matches() || !MessageDigest.isEqual(token, bearer.group(1).getBytes(UTF_8))) {
             exchange.getResponseHeaders().set("www-authenticate", "Bearer");
             return Served.error(
                     401, "no-token", "send the header 'Authorization: Bearer TOKEN', with what is in " + TOKEN_FILE);

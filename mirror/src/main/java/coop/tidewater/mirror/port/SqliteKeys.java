@@ -17,13 +17,16 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,24 +37,51 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
     private static final String APPLIED = "APPLIED";
     private static final int SQLITE_BUSY = 5;
 
-    /** @param toPut empty for a look-up */
-    private record Job(String key, Optional<Filed> toPut, CompletableFuture<Optional<Filed>> result) {}
+    private static final List<String> SCHEMA = List.of(
+            "create table if not exists network (id blob not null)",
+            "create table if not exists operations"
+                    + " (key text primary key, request blob not null, action blob, opening blob, ending text, receipt blob)",
+            "create index if not exists open_operations on operations (ending) where ending is null",
+            "create table if not exists newest_receipts (signer integer primary key, time integer not null)",
+            "create table if not exists unfiled (signer integer, position integer, time integer not null,"
+                    + " payee integer not null, amount integer not null, primary key (signer, position))");
+
+    private interface Work<T> {
+        T inTransaction() throws SQLException;
+    }
+
+    private record Job<T>(Work<T> work, CompletableFuture<T> result) {
+        /** Gives what to do once it is committed. */
+        Runnable run() throws SQLException {
+            T value = work.inTransaction();
+            return () -> result.complete(value);
+        }
+    }
 
     private final Path file;
     private final Connection connection;
-    private final BlockingQueue<Job> jobs = new LinkedBlockingQueue<>();
+    private final Map<String, PreparedStatement> prepared = new HashMap<>();
+    private final BlockingQueue<Job<?>> jobs = new LinkedBlockingQueue<>();
     private final Thread writer;
     private boolean isClosed;
 
-    SqliteKeys(Path file) throws IOException {
+    SqliteKeys(Path file, Hash network) throws IOException {
         this.file = file;
+        boolean isOfNetwork;
         try {
             connection = new DatabaseAddress.Sqlite(file).connectAlone();
-            execute(
-                    "create table if not exists operations"
-                            + " (key text primary key, request blob not null, action blob, opening blob, ending text, receipt blob)");
-            execute("begin immediate");
+            execute("begin exclusive");
+            for (String sql : SCHEMA) {
+                execute(sql);
+            }
+            with("insert into network select ? where not exists (select * from network)", network.bytes())
+                    .executeUpdate();
+            isOfNetwork = !rowsOf(with("select * from network where id = ?", network.bytes()), _ -> true)
+                    .isEmpty();
             execute("commit");
+            if (!isOfNetwork) {
+                connection.close();
+            }
         } catch (SQLException e) {
             throw new IOException(
                     file
@@ -60,20 +90,80 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
                                     : ": " + e.getMessage()),
                     e);
         }
+        if (!isOfNetwork) {
+            throw new IOException(file + " has the payments of another network. Use a folder for each");
+        }
         writer = Thread.ofPlatform().name("port-store").daemon().start(this::serve);
     }
 
     @Override
     public Optional<Filed> find(String key) throws IOException {
-        return await(new Job(key, Optional.empty(), new CompletableFuture<>()));
+        return await(() -> rowsOf(with("select * from operations where key = ?", key), SqliteKeys::filedIn).stream()
+                .findFirst());
     }
 
     @Override
     public void put(String key, Filed filed) throws IOException {
-        await(new Job(key, Optional.of(filed), new CompletableFuture<>()));
+        Ending ending = filed.ending().orElse(null);
+        @Nullable
+        Object[] row = {
+            key,
+            filed.request().bytes(),
+            filed.action().map(Action::bytes).orElse(null),
+            filed.opening().map(opening -> bytesOf(opening::encode)).orElse(null),
+            ending == null ? null : ending instanceof Ending.Never why ? why.name() : APPLIED,
+            ending instanceof Ending.Applied applied ? bytesOf(applied.receipt()::encode) : null
+        };
+        await(() -> {
+            if (ending instanceof Ending.Applied(Action action, Receipt receipt)) {
+                with(
+                                "insert into newest_receipts values (?, ?)"
+                                        + " on conflict do update set time = excluded.time where excluded.time > time",
+                                action.signer(),
+                                receipt.block().header().timeMillis())
+                        .executeUpdate();
+            }
+            return with("insert or replace into operations values (?, ?, ?, ?, ?, ?)", row)
+                    .executeUpdate();
+        });
     }
 
-    private Optional<Filed> await(Job job) throws IOException {
+    @Override
+    public Extent extentOf(long signer) throws IOException {
+        return await(() -> new Extent(
+                rowsOf(with("select max(time) from newest_receipts where signer = ?", signer), row -> row.getLong(1))
+                        .getFirst(),
+                rowsOf(with("select action from operations where ending is null"), row -> Action.of(row.getBytes(1)))
+                        .stream()
+                        .filter(action -> action.signer() == signer)
+                        .map(Action::number)
+                        .collect(Collectors.toSet())));
+    }
+
+    @Override
+    public List<Unfiled> addUnfiled(long signer, List<Unfiled> found, long sinceMillis) throws IOException {
+        return await(() -> {
+            for (Unfiled paid : found) {
+                with(
+                                "insert or replace into unfiled values (?, ?, ?, ?, ?)",
+                                signer,
+                                paid.position(),
+                                paid.timeMillis(),
+                                paid.payee(),
+                                paid.amount())
+                        .executeUpdate();
+            }
+            return rowsOf(
+                    with(
+                            "select position, time, payee, amount from unfiled where signer = ? and time > ?",
+                            signer,
+                            sinceMillis),
+                    row -> new Unfiled(row.getLong(1), row.getLong(2), row.getLong(3), row.getLong(4)));
+        });
+    }
+
+    private <T> T await(Work<T> work) throws IOException {
+        var job = new Job<>(work, new CompletableFuture<T>());
         synchronized (this) {
             if (isClosed) {
                 throw new IOException(file + " is closed");
@@ -90,7 +180,7 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
     private void serve() {
         try {
             while (true) {
-                var batch = new ArrayList<>(List.of(jobs.take()));
+                var batch = new ArrayList<Job<?>>(List.of(jobs.take()));
                 jobs.drainTo(batch);
                 serve(batch);
             }
@@ -99,14 +189,12 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
         }
     }
 
-    private void serve(List<Job> batch) {
-        var found = new ArrayList<Optional<Filed>>();
-        try (var select = connection.prepareStatement("select * from operations where key = ?");
-                var insert =
-                        connection.prepareStatement("insert or replace into operations values (?, ?, ?, ?, ?, ?)")) {
+    private void serve(List<Job<?>> batch) {
+        var answers = new ArrayList<Runnable>();
+        try {
             execute("begin");
-            for (Job job : batch) {
-                found.add(job.toPut.isPresent() ? write(insert, job.key, job.toPut.get()) : read(select, job.key));
+            for (Job<?> job : batch) {
+                answers.add(job.run());
             }
             execute("commit");
         } catch (SQLException | RuntimeException e) {
@@ -114,17 +202,20 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
             batch.forEach(job -> job.result.completeExceptionally(e));
             return;
         }
-        for (int index = 0; index < batch.size(); index++) {
-            batch.get(index).result.complete(found.get(index));
-        }
+        answers.forEach(Runnable::run);
     }
 
     private void rollBack(Exception failure) {
         try {
+            // One that has failed may be of no more use.
+            for (PreparedStatement statement : prepared.values()) {
+                statement.close();
+            }
             execute("rollback");
         } catch (SQLException doneAlready) {
             failure.addSuppressed(doneAlready);
         }
+        prepared.clear();
     }
 
     private void execute(String sql) throws SQLException {
@@ -133,17 +224,30 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
         }
     }
 
-    private static Optional<Filed> write(PreparedStatement insert, String key, Filed filed) throws SQLException {
-        Ending ending = filed.ending().orElse(null);
-        insert.setString(1, key);
-        insert.setBytes(2, filed.request().bytes());
-        insert.setBytes(3, filed.action().map(Action::bytes).orElse(null));
-        insert.setBytes(
-                4, filed.opening().map(opening -> bytesOf(opening::encode)).orElse(null));
-        insert.setString(5, ending == null ? null : ending instanceof Ending.Never why ? why.name() : APPLIED);
-        insert.setBytes(6, ending instanceof Ending.Applied applied ? bytesOf(applied.receipt()::encode) : null);
-        insert.executeUpdate();
-        return Optional.empty();
+    private PreparedStatement with(String sql, @Nullable Object... values) throws SQLException {
+        PreparedStatement statement = prepared.get(sql);
+        if (statement == null) {
+            statement = connection.prepareStatement(sql);
+            prepared.put(sql, statement);
+        }
+        for (int index = 0; index < values.length; index++) {
+            statement.setObject(index + 1, values[index]);
+        }
+        return statement;
+    }
+
+    private interface RowReader<T> {
+        T read(ResultSet row) throws SQLException;
+    }
+
+    private static <T> List<T> rowsOf(PreparedStatement select, RowReader<T> reader) throws SQLException {
+        var all = new ArrayList<T>();
+        try (ResultSet rows = select.executeQuery()) {
+            while (rows.next()) {
+                all.add(reader.read(rows));
+            }
+        }
+        return all;
     }
 
     static byte[] bytesOf(Consumer<Encoder> encode) {
@@ -152,20 +256,13 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
         return out.toBytes();
     }
 
-    private static Optional<Filed> read(PreparedStatement select, String key) throws SQLException {
-        select.setString(1, key);
-        try (ResultSet row = select.executeQuery()) {
-            if (!row.next()) {
-                return Optional.empty();
-            }
-            Optional<Action> action =
-                    Optional.ofNullable(row.getBytes("action")).map(Action::of);
-            return Optional.of(new Filed(
-                    Decoder.whole(row.getBytes("request"), Hash::decode),
-                    action,
-                    Optional.ofNullable(row.getBytes("opening")).map(bytes -> Decoder.whole(bytes, Opening::decode)),
-                    endingOf(row.getString("ending"), action, row.getBytes("receipt"))));
-        }
+    private static Filed filedIn(ResultSet row) throws SQLException {
+        Optional<Action> action = Optional.ofNullable(row.getBytes("action")).map(Action::of);
+        return new Filed(
+                Decoder.whole(row.getBytes("request"), Hash::decode),
+                action,
+                Optional.ofNullable(row.getBytes("opening")).map(bytes -> Decoder.whole(bytes, Opening::decode)),
+                endingOf(row.getString("ending"), action, row.getBytes("receipt")));
     }
 
     private static Optional<Ending> endingOf(@Nullable String name, Optional<Action> action, byte[] receipt) {

@@ -44,21 +44,25 @@ public sealed interface DatabaseAddress {
 
         @Override
         public Connection connect() throws SQLException, IOException {
-            return connect("normal", BUSY_MILLIS);
+            // Readers and the writer do not wait for each other.
+            return connect("normal", "wal", BUSY_MILLIS);
         }
 
-        /** From its first write on, no other connection can use the file. It does not wait for one that does. */
+        /**
+         * From its first write on, no other connection can use the file. It does not wait for one that does. All that is committed is in that
+         * one file, so whoever copies or moves it leaves nothing behind.
+         */
         public Connection connectAlone() throws SQLException, IOException {
-            return connect("exclusive", 0);
+            return connect("exclusive", "truncate", 0);
         }
 
-        private Connection connect(String locking, int busyMillis) throws SQLException, IOException {
+        private Connection connect(String locking, String journal, int busyMillis) throws SQLException, IOException {
             if (Files.notExists(file)) {
                 Files.createFile(
                         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             }
             var pragmas = new Properties();
-            pragmas.setProperty("journal_mode", "wal"); // Readers and the writer do not wait for each other.
+            pragmas.setProperty("journal_mode", journal);
             pragmas.setProperty("synchronous", "full");
             pragmas.setProperty("secure_delete", "true");
             pragmas.setProperty("busy_timeout", String.valueOf(busyMillis));
