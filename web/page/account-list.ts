@@ -20,6 +20,10 @@ export class AccountList {
     if (this.shelf.get(String(account)) === undefined) this.add(account);
   }
 
+  isRemoved(account: bigint): boolean {
+    return this.shelf.get(String(account)) === HIDDEN;
+  }
+
   remove(account: bigint): void {
     this.#set(account, HIDDEN);
   }

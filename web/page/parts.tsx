@@ -150,7 +150,7 @@ export function LongList<T>({
 }
 
 /** Its children exist, and so read from the network, only while it is open. */
-export function Folded({ summary, children }: { summary: string; children: ComponentChildren }) {
+export function Folded({ summary, children }: { summary: ComponentChildren; children: ComponentChildren }) {
   const isOpen = useSignal(false);
   return (
     <details
@@ -165,13 +165,14 @@ export function Folded({ summary, children }: { summary: string; children: Compo
 }
 
 /** Why something that is not in the outbox takes so long. */
-export function Delay({ setback }: { setback: Signal<Setback | undefined> }) {
+export function Delay({ setback, children }: { setback: Signal<Setback | undefined>; children?: ComponentChildren }) {
   return (
     <div role="status" class="pinned">
       {setback.value && (
-        <p class="notice waiting">
+        <div class="notice waiting">
           The co-ops' nodes have not agreed on it yet. {setbackWords(setback.value)} Still trying.
-        </p>
+          {children}
+        </div>
       )}
     </div>
   );

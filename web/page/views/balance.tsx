@@ -100,38 +100,42 @@ export function News({ session }: { session: Session }) {
   const lines = session.passbook.rows.value.map(({ line }) => line);
   const bounces = own ? monthliesOf(own.record, own.time).flatMap((rent) => bounceOf(rent, lines) ?? []) : [];
   return (
-    <div role="status">
-      {arrived.value > 0n && (
-        <p class="notice good row">
-          <strong class="grow">
-            You have been paid {mayBeMore.value && "at least "}
-            {credits(arrived.value)}.
-          </strong>
-          <button
-            type="button"
-            class="link"
-            onClick={() => {
-              arrived.value = 0n;
-              mayBeMore.value = false;
-            }}
-          >
-            Good
-          </button>
-        </p>
-      )}
-      {bounces.map(({ position, time, reference, amount, counterparty }) => (
-        <p key={String(position)} class="notice bad">
-          <bdi>“{reference}”</bdi> bounced on {when(time)}: you had too little to pay {credits(amount)} to{" "}
-          <Who session={session} account={counterparty} />.
-        </p>
-      ))}
-      {access && access.votes.length > 0 && !access.board.areOfficers && location.hash !== "#keys" && (
-        <p class="notice bad">
-          Somebody has asked to lock your account, or to change who can use it
-          {access.votes.some(({ motion }) => motion.kind === "grant") && ", or to move or close it"}.{" "}
-          <a href="#keys">See the vote</a>
-        </p>
-      )}
-    </div>
+    <>
+      <div role="status" class="pinned">
+        {arrived.value > 0n && (
+          <p class="notice good row">
+            <strong class="grow">
+              You have been paid {mayBeMore.value && "at least "}
+              {credits(arrived.value)}.
+            </strong>
+            <button
+              type="button"
+              class="link"
+              onClick={() => {
+                arrived.value = 0n;
+                mayBeMore.value = false;
+              }}
+            >
+              Good
+            </button>
+          </p>
+        )}
+      </div>
+      <div role="status">
+        {bounces.map(({ position, time, reference, amount, counterparty }) => (
+          <p key={String(position)} class="notice bad">
+            <bdi>“{reference}”</bdi> bounced on {when(time)}: you had too little to pay {credits(amount)} to{" "}
+            <Who session={session} account={counterparty} />.
+          </p>
+        ))}
+        {access && access.votes.length > 0 && !access.board.areOfficers && location.hash !== "#keys" && (
+          <p class="notice bad">
+            Somebody has asked to lock your account, or to change who can use it
+            {access.votes.some(({ motion }) => motion.kind === "grant") && ", or to move or close it"}.{" "}
+            <a href="#keys">See the vote</a>
+          </p>
+        )}
+      </div>
+    </>
   );
 }

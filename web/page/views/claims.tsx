@@ -61,7 +61,7 @@ function useDues({ session, account, record, access }: Governed, read: (dues: Du
   return useWatched(look, [record.tree && toHex(record.tree.hash), record.lines.position], REFRESH_MILLIS).value;
 }
 
-const sumOf = (dues: readonly Due[]) => credits(dues.reduce((sum, { left }) => sum + left, 0n));
+export const sumOf = (dues: readonly Due[]) => credits(dues.reduce((sum, { left }) => sum + left, 0n));
 /** A treasury's own device may only bill and decline. */
 const mayConcede = ({ session, account, access }: Governed) => !access.board.areOfficers || account !== session.account;
 
@@ -72,9 +72,7 @@ export function ClaimLists(party: Governed) {
   const late = claims.filter((due) => isInArrears(due, party.time));
   return (
     <>
-      <DueList {...party} label="You owe" note={`${sumOf(debts)} in all.`} dues={debts}>
-        {(due) => <PayIt {...party} due={due} />}
-      </DueList>
+      <Debts {...party} debts={debts} />
       <DueList
         {...party}
         label="Owed to you"
@@ -85,22 +83,7 @@ export function ClaimLists(party: Governed) {
       </DueList>
       {offers.length > 0 && (
         <Folded summary={`Invoices to you (${offers.length})`}>
-          <DueList
-            {...party}
-            label="Asked of you"
-            note="Anybody can send an invoice. You owe none that you have not accepted."
-            dues={offers}
-          >
-            {(due) => (
-              <>
-                <PayIt {...party} due={due} />
-                <div class="row">
-                  {mayConcede(party) && <Answer {...party} due={due} deed="accept" />}
-                  <Answer {...party} due={due} deed="decline" />
-                </div>
-              </>
-            )}
-          </DueList>
+          <Offers {...party} offers={offers} />
         </Folded>
       )}
       <SendInvoice {...party} />
@@ -113,6 +96,31 @@ export function ClaimLists(party: Governed) {
     </>
   );
 }
+
+export const Debts = ({ debts, ...party }: Governed & { debts: readonly Due[] }) => (
+  <DueList {...party} label="You owe" note={`${sumOf(debts)} in all.`} dues={debts}>
+    {(due) => <PayIt {...party} due={due} />}
+  </DueList>
+);
+
+export const Offers = ({ offers, ...party }: Governed & { offers: readonly Due[] }) => (
+  <DueList
+    {...party}
+    label="Asked of you"
+    note="Anybody can send an invoice. You owe none that you have not accepted."
+    dues={offers}
+  >
+    {(due) => (
+      <>
+        <PayIt {...party} due={due} />
+        <div class="row">
+          {mayConcede(party) && <Answer {...party} due={due} deed="accept" />}
+          <Answer {...party} due={due} deed="decline" />
+        </div>
+      </>
+    )}
+  </DueList>
+);
 
 interface ListProps extends Governed {
   readonly label: string;

@@ -1,8 +1,10 @@
 /** Officers say who elects their successors, and those voters propose a board. */
+
+import { Bylaws } from "../../src/access.ts";
 import {
   accountName,
-  type Bylaws,
   type Constitution,
+  drawRoll,
   entriesOf,
   isContested,
   isVotedDown,
@@ -14,11 +16,12 @@ import {
 } from "../../src/index.ts";
 import { lastSeated, SEATING_MILLIS } from "../../src/polls.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
-import { accountsIn, Field, type Fields, Folded, Loaded, useWatched, wholeNumber } from "../parts.tsx";
+import { accountsIn, Field, type Fields, Folded, Loaded, LongList, useWatched, wholeNumber } from "../parts.tsx";
 import type { Session } from "../session.ts";
-import { bylawsWords, counted, refusal, slateWords, when } from "../words.ts";
+import { bylawsWords, counted, refusal, slateWords, span, when } from "../words.ts";
 import { Who } from "./payee.tsx";
 import { Streamed } from "./streamed.tsx";
+import { EVERY_OFFICER_IS_NEEDED, needsEveryOfficer } from "./trustees.tsx";
 
 const WATCH_MILLIS = 5_000;
 
@@ -29,6 +32,46 @@ export function Voters({ session, space, roll }: { session: Session; space: bigi
       {(account) => <Who session={session} account={account} />}
     </Streamed>
   );
+}
+
+/** It throws for terms that no election could meet. */
+function warningOf(bylaws: Bylaws, voters: bigint) {
+  Bylaws.encode(bylaws);
+  if (bylaws.quorum > voters)
+    throw new RangeError(`An election cannot need ${bylaws.quorum} ballots from ${counted(voters, "voter")}.`);
+  return (
+    <Warning key="few">
+      If the others stay away, {counted(bylaws.quorum / 2n + 1n, "voter")} of these {String(voters)} can take the
+      treasury. Make sure that each is a member, and is there once.
+    </Warning>
+  );
+}
+
+/** The roll is drawn only once the officer has agreed. */
+async function reviewWithNewRoll(session: Session, treasury: bigint, terms: Omit<Bylaws, "roll">): Promise<Question> {
+  const { client, once } = session.connection;
+  const members: bigint[] = [];
+  for await (const { key } of entriesOf(client, sorts.members, terms.space, once)) members.push(key);
+  let roll: bigint | undefined;
+  return {
+    title: `Shall the members of space ${terms.space} elect the officers of ${accountName(treasury)}?`,
+    says: [
+      `An election lasts ${span(1000 * Number(terms.seconds))}, and needs ${counted(terms.quorum, "ballot")}. Its roll is fixed now, without treasuries.`,
+      warningOf({ ...terms, roll: 0n }, BigInt(members.length)),
+      <LongList key="roll" label="Voters" items={members}>
+        {(account) => (
+          <li key={String(account)}>
+            <Who session={session} account={account} />
+          </li>
+        )}
+      </LongList>,
+    ],
+    button: "Yes, approve",
+    async act() {
+      roll ??= await drawRoll(session.member, terms.space, members, once);
+      await (await reviewBylaws(session, treasury, { ...terms, roll })).act();
+    },
+  };
 }
 
 /** @param isLetPass whether the voters have been asked already */
@@ -51,10 +94,7 @@ export async function reviewBylaws(
         "Once enough officers approve, the present voters are asked. It passes unless they vote it down.",
       ...(bylaws && roll
         ? [
-            <Warning key="few">
-              If the others stay away, {counted(bylaws.quorum / 2n + 1n, "voter")} of these {String(roll.size)} can take
-              the treasury. Make sure that each is a member, and is there once.
-            </Warning>,
+            warningOf(bylaws, roll.size),
             <Voters key="roll" session={session} space={bylaws.space} roll={bylaws.roll} />,
           ]
         : ["An election that is open still counts."]),
@@ -141,19 +181,22 @@ export function WhoElects({ session, account }: { session: Session; account: big
 }
 
 export function AdoptBylaws({ session, account }: { session: Session; account: bigint }) {
-  const review = (field: Fields) =>
-    reviewBylaws(session, account, {
+  const review = (field: Fields) => {
+    const terms = {
       space: wholeNumber(field("space"), "A space's number"),
-      roll: wholeNumber(field("roll"), "A roll's number"),
       quorum: wholeNumber(field("ballots"), "The number of ballots"),
       seconds: 86_400n * wholeNumber(field("days"), "The number of days"),
-    });
+    };
+    return field("roll")
+      ? reviewBylaws(session, account, { ...terms, roll: wholeNumber(field("roll"), "A roll's number") })
+      : reviewWithNewRoll(session, account, terms);
+  };
   return (
     <Folded summary="Let the members elect its officers">
       <ConfirmedForm button="Review the bylaws" review={review}>
         <div class="pair">
           <Field label="In which space" name="space" />
-          <Field label="By which roll" name="roll" hint="Any poll there shows its own." />
+          <Field label="By which roll" name="roll" optional hint="If empty, all who are in it now." />
         </div>
         <div class="pair">
           <Field label="Ballots needed" name="ballots" />
@@ -174,7 +217,10 @@ export function CallElection({ session, space }: { session: Session; space: bigi
     Operation.encode(operation);
     return {
       title: `Propose ${slateWords(slate)}?`,
-      says: ["They win with more than half of the ballots."],
+      says: [
+        "They win with more than half of the ballots.",
+        needsEveryOfficer(slate.board) && <Warning key="all">{EVERY_OFFICER_IS_NEEDED}</Warning>,
+      ],
       button: "Yes, call it",
       act: () => session.outbox.send(operation),
     };

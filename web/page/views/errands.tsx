@@ -1,10 +1,20 @@
-import { type Access, accountName, type Entry, type Errand, type Operation, pollOfTerm } from "../../src/index.ts";
+import {
+  type Access,
+  accountName,
+  type Entry,
+  type Errand,
+  type Operation,
+  pollOfTerm,
+  queries,
+  sorts,
+} from "../../src/index.ts";
 import { isAwaited, isInEffect, motionOf, standingWords, VOTE_IS_OVER, wardOf } from "../access-words.ts";
 import { ConfirmedForm } from "../confirmation.tsx";
-import { ReceiptButton, useWatched } from "../parts.tsx";
+import { ReceiptButton, useLoaded, useWatched } from "../parts.tsx";
 import { rentRefusal } from "../rent-words.ts";
 import type { Session } from "../session.ts";
 import { actionWords, credits, figure, refusal, setbackWords, when } from "../words.ts";
+import { choiceWords } from "./polls.tsx";
 
 interface Report {
   readonly tone: "waiting" | "good" | "bad";
@@ -133,17 +143,27 @@ function SendAsSearched({ session, errand }: { session: Session; errand: Errand 
   return <ConfirmedForm button="I have looked" quiet review={review} />;
 }
 
+/** The action holds only an option's place, and the page sends that kind of expulsion only to lift a ban. */
+async function plainerWords({ connection }: Session, operation: Operation): Promise<string | undefined> {
+  if (operation.kind === "expel" && !operation.bans && !operation.keepsBan && connection.version >= 3n)
+    return `Lift the ban of ${accountName(operation.member)} in space ${operation.space}`;
+  if (operation.kind !== "castBallot" || operation.choices.length === 0) return undefined;
+  const { value: poll } = await connection.read(queries.entry(sorts.polls, operation.space, operation.poll));
+  return poll && `Vote for ${choiceWords({ poll }, operation.choices)}, on “${poll.question.text}”`;
+}
+
 function ErrandView({ session, errand }: { session: Session; errand: Errand }) {
   const { fate, givenUp } = errand;
   const { operation } = errand.action;
   const ward = fate.kind === "receipted" ? wardOf(operation, fate.entry.receipt.inclusion.outcome.verdict) : undefined;
   const voted = useWatched(async () => (ward === undefined ? undefined : session.readAccess(ward)), [ward]).value
     ?.access;
+  const plainer = useLoaded(() => plainerWords(session, operation)).value;
   const { tone, headline, detail } = report(errand, voted);
   return (
     <div class={`errand is-${tone}`}>
       <span class="grow">
-        <strong class={tone}>{headline}:</strong> {actionWords(errand.action, errand.opening, voted)}
+        <strong class={tone}>{headline}:</strong> {plainer ?? actionWords(errand.action, errand.opening, voted)}
         {givenUp && (
           <small class="bad">
             A rescue of the network gave up its receipt of {when(givenUp.block.header.time)}, for position{" "}

@@ -1,5 +1,5 @@
 /** Who may act for the member's account, and the accounts that the member is a guardian or an officer of. */
-import { accountName, equal, hasReader, parseAccountName, sorts, toHex, votingKey } from "../../src/index.ts";
+import { accountName, awaitsKey, equal, hasReader, parseAccountName, sorts, toHex, votingKey } from "../../src/index.ts";
 import { Card, Field, type Fields, Form, useLoaded, useWatched } from "../parts.tsx";
 import type { Governed, Session } from "../session.ts";
 import { credits, keyWords, NO_TRUSTEE } from "../words.ts";
@@ -20,8 +20,21 @@ import { ScheduleLists } from "./schedules.tsx";
 import { Trustees } from "./trustees.tsx";
 import { Claim, KeepOnlyThisDevice, Votes } from "./votes.tsx";
 
-export function Keys({ session }: { session: Session }) {
+/** A change of who has named the member is seen at once. This is for a read that failed. */
+const REFRESH_MILLIS = 60_000;
+
+function Wards({ session }: { session: Session }) {
+  const { wards, record } = session;
+  const found = useWatched(() => session.wardsInView(), [record?.tree?.hash.join()], REFRESH_MILLIS).value ?? [];
+  return [...new Set([...found.filter((ward) => !wards.isRemoved(ward)), ...wards.all.value])].map((ward) => (
+    <Ward key={String(ward)} session={session} account={ward} />
+  ));
+}
+
+/** @param ward the one account to show */
+export function Keys({ session, ward }: { session: Session; ward: bigint | undefined }) {
   const { own } = session;
+  if (ward !== undefined) return <Ward session={session} account={ward} />;
   if (!own) return <Card title="Your devices">Looking…</Card>;
   const { account, access } = own;
   const isOwner = session.voterIn(access, account) !== undefined;
@@ -41,9 +54,7 @@ export function Keys({ session }: { session: Session }) {
         {!session.connection.isInVersion1 && <Readers {...own} />}
       </div>
       <div>
-        {session.wards.all.value.map((ward) => (
-          <Ward key={String(ward)} session={session} account={ward} />
-        ))}
+        <Wards session={session} />
         <OpenLink title="Add a device, or help a friend" />
         <AddWard session={session} />
       </div>
@@ -53,11 +64,13 @@ export function Keys({ session }: { session: Session }) {
 
 function Devices({ session, account, access }: Governed) {
   const isReadable = useLoaded(() => session.key.isReadable());
+  const devices = access.keys.filter((key) => !awaitsKey({ keys: [key] }));
   const mayChange = session.voterIn(access, account) !== undefined && access.votes.length === 0;
   return (
     <Card title="Your devices">
       <ul class="lines" aria-label="Devices">
-        {access.keys.map((key) => (
+        {awaitsKey(access) && <li>It has none, until its officers give it one.</li>}
+        {devices.map((key) => (
           <li key={toHex(key)}>
             <code class="grow">{keyWords(key)}</code>
             {equal(key, session.key.publicKey) ? (
@@ -102,7 +115,11 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
   const seen = useWatched(look, [session.receipts]).value;
   if (!seen) return null;
   const { ward, treasury } = seen;
-  const hide = <Form button="Hide it" quiet onSubmit={() => session.wards.remove(account)} />;
+  const remove = () => {
+    session.wards.remove(account);
+    location.hash = "keys";
+  };
+  const hide = <Form button="Hide it" quiet onSubmit={remove} />;
   if (!ward) {
     return (
       <Card title={`In your care: ${accountName(account)}`}>

@@ -11,6 +11,7 @@ import { RentTerms } from "./rent-terms.tsx";
 import { ScheduleLists } from "./schedules.tsx";
 import { Statement } from "./statement.tsx";
 import { Steward } from "./steward.tsx";
+import { Waiting } from "./waiting.tsx";
 
 export function Money({ session }: { session: Session }) {
   const { own, isOnlyKey, mustMakeSpare } = session;
@@ -25,6 +26,7 @@ export function Money({ session }: { session: Session }) {
   return (
     <div class="columns">
       <div>
+        {own && !session.connection.isInVersion1 && <Waiting {...own} />}
         <Balance session={session} />
         {mustMakeSpare && (
           <Card title="First, keep your credits safe">

@@ -91,7 +91,7 @@ function OnePoll({ session, space }: InSpace) {
   );
 }
 
-function PollView(shown: Shown) {
+export function PollView(shown: Shown) {
   const { session, space, number, poll, time } = shown;
   const { client, once } = session.connection;
   const save = async () => {
@@ -185,7 +185,7 @@ function Seating({ session, space, number, poll: { election, turn } }: Shown) {
   );
 }
 
-const choiceWords = ({ poll }: Shown, choices: readonly bigint[]) =>
+export const choiceWords = ({ poll }: Pick<Shown, "poll">, choices: readonly bigint[]) =>
   choices.map((place) => `“${poll.question.options[Number(place)]}”`).join(", ") || "none of them";
 
 function Ballot(shown: Shown) {

@@ -62,7 +62,7 @@ const STANDINGS = { allowed: "", held: " Its collection is held.", stopped: " It
 const standingOf = ({ rent }: RunningRent) =>
   `${sentence(stepsWords(rent))} Its ceiling is ${credits(rent.ceiling)}.${STANDINGS[rent.collecting]}`;
 
-function OffersToYou({ offers, ...own }: Governed & { offers: readonly OfferedRent[] }) {
+export function OffersToYou({ offers, ...own }: Governed & { offers: readonly OfferedRent[] }) {
   return (
     <TitledList
       label="Offered to you"

@@ -16,13 +16,14 @@ import {
   RunRefused,
   rowsPaidInVersion1,
   runAsKnown,
+  type Setback,
   spendable,
   unpaidRows,
   whySkipped,
 } from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
-import { Field, type Fields } from "../parts.tsx";
+import { Delay, Field, type Fields, Form } from "../parts.tsx";
 import type { Governed, Session } from "../session.ts";
 import { rowsIn, totalOf } from "../sheet.ts";
 import {
@@ -102,8 +103,9 @@ export function ApproveRun({ session, account }: Governed) {
         `The run “${known.id.name}” has paid ${progressWords(progress)}. A new run needs a new name.`,
       );
     }
-    const stray = run.rows.find(({ recipient }) => !hasAccount(reading, recipient));
-    if (stray) throw new RangeError(`There is no account ${accountName(stray.recipient)}.`);
+    for (const [row, { recipient }] of run.rows.entries())
+      if (!hasAccount(reading, recipient))
+        throw new RangeError(`Row ${figure(row + 1)} cannot be paid. There is no account ${accountName(recipient)}.`);
     if (!known) {
       const { client, once } = session.connection;
       const paid = await rowsPaidInVersion1(client, account, { value: record, time: treasury.time }, run, once);
@@ -155,8 +157,19 @@ const paidBefore = ({ id }: PaymentRun) =>
 export function SendRun({ session }: { session: Session }) {
   const { member, connection } = session;
   const report = useSignal("");
+  const setback = useSignal<Setback | undefined>(undefined);
+  const sending = useSignal<AbortController | undefined>(undefined);
   const send = async (run: PaymentRun) => {
-    const isNew = await payRun(member, run, { onSetback: connection.once.onSetback, besideRent: true }).catch(stopped);
+    sending.value = new AbortController();
+    const onSetback = (last: Setback) => {
+      connection.note(last);
+      setback.value = last;
+    };
+    const isNew = await payRun(member, run, { onSetback, signal: sending.value.signal, besideRent: true })
+      .finally(() => {
+        [setback.value, sending.value] = [undefined, undefined];
+      })
+      .catch(stopped);
     await connection.keepPosition();
     if (!isNew) throw paidBefore(run);
     const skipped = [...(await whySkipped(member, run, connection.once).catch(stopped))].map(
@@ -178,6 +191,13 @@ export function SendRun({ session }: { session: Session }) {
     return {
       title: `Pay “${run.id.name}”?`,
       says: [
+        <Delay key="delay" setback={setback}>
+          <Form
+            button="Stop waiting"
+            quiet
+            onSubmit={() => sending.value?.abort(new Error("you have stopped waiting"))}
+          />
+        </Delay>,
         "It is paid at once, and cannot be taken back.",
         ...(await runWarnings(treasury, run, rows.length < run.rows.length)),
         rows.length < run.rows.length &&

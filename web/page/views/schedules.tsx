@@ -29,16 +29,25 @@ import { PaymentsField } from "./sheet-field.tsx";
 /** A change of the account's tree is seen at once. This is for a read that failed. */
 const REFRESH_MILLIS = 60_000;
 
-function ScheduleLine({ schedule, ...own }: Governed & { schedule: Schedule }) {
-  const { session, account, access, time } = own;
-  const [today, isApproved] = [utcDayAt(time), isScheduleApproved(schedule, access)];
-  const votes = access.votes.filter(
+const votesFor = (schedule: Schedule, { access }: Governed) =>
+  access.votes.filter(
     ({ motion }) =>
       motion.kind === "grant" && motion.mandate.kind === "forRun" && isSameRun(motion.mandate.run, idOf(schedule)),
   );
+
+const hasSayIn = ({ session, account, access }: Governed) => !access.board.areOfficers || session.account !== account;
+
+export const awaitsApproval = (own: Governed, schedule: Schedule) =>
+  schedule.lastDay >= utcDayAt(own.time) &&
+  !isScheduleApproved(schedule, own.access) &&
+  hasSayIn(own) &&
+  !votesFor(schedule, own).some(({ voter }) => voter === own.session.voterIn(own.access, own.account));
+
+function ScheduleLine({ schedule, ...own }: Governed & { schedule: Schedule }) {
+  const { session, account, access, time } = own;
+  const [today, isApproved] = [utcDayAt(time), isScheduleApproved(schedule, access)];
+  const votes = votesFor(schedule, own);
   const hasLapsed = schedule.lastDay < today;
-  const hasSay = !access.board.areOfficers || session.account !== account;
-  const hasVoted = votes.some(({ voter }) => voter === session.voterIn(access, account));
   const unapproved =
     votes.length > 0 ? `${votes.length} of ${access.board.quorum} officers have approved it.` : "Not approved.";
   const cancel = () => ({
@@ -57,7 +66,7 @@ function ScheduleLine({ schedule, ...own }: Governed & { schedule: Schedule }) {
         </small>
         <ConfirmedForm
           button="Review it"
-          isHidden={hasLapsed || isApproved || !hasSay || hasVoted}
+          isHidden={!awaitsApproval(own, schedule)}
           review={() => reviewApproval(own, schedule)}
         />
         <ConfirmedForm
@@ -65,7 +74,7 @@ function ScheduleLine({ schedule, ...own }: Governed & { schedule: Schedule }) {
           isHidden={hasLapsed || !isApproved || schedule.firstDay > today}
           review={() => reviewSending(own, schedule)}
         />
-        {(hasSay || hasLapsed) && <ConfirmedForm button="Cancel the schedule" quiet review={cancel} />}
+        {(hasSayIn(own) || hasLapsed) && <ConfirmedForm button="Cancel the schedule" quiet review={cancel} />}
       </div>
     </li>
   );
@@ -173,6 +182,18 @@ function NewSchedule(own: Governed) {
   );
 }
 
+export function Scheduled({ label, schedules, ...own }: Governed & { label: string; schedules: readonly Schedule[] }) {
+  if (schedules.length === 0) return null;
+  return (
+    <>
+      <h3>{label}</h3>
+      <LongList label={label} items={schedules}>
+        {(schedule) => <ScheduleLine key={toHex(idOf(schedule).root)} {...own} schedule={schedule} />}
+      </LongList>
+    </>
+  );
+}
+
 export function ScheduleLists(own: Governed) {
   const { session, account, record, access } = own;
   const look = async () => {
@@ -182,18 +203,9 @@ export function ScheduleLists(own: Governed) {
   const [all = [], escrows = []] =
     useWatched(look, [record.tree && toHex(record.tree.hash)], REFRESH_MILLIS).value ?? [];
   const isOwn = (schedule: Schedule) => schedule.owner === account || isScheduleApproved(schedule, access);
-  const listOf = (label: string, some: readonly Schedule[]) =>
-    some.length > 0 && (
-      <>
-        <h3>{label}</h3>
-        <LongList label={label} items={some}>
-          {(schedule) => <ScheduleLine key={toHex(idOf(schedule).root)} {...own} schedule={schedule} />}
-        </LongList>
-      </>
-    );
   return (
     <>
-      {listOf("Scheduled", all.filter(isOwn))}
+      <Scheduled {...own} label="Scheduled" schedules={all.filter(isOwn)} />
       {escrows.length > 0 && (
         <>
           <h3>Held</h3>
@@ -202,10 +214,11 @@ export function ScheduleLists(own: Governed) {
           </LongList>
         </>
       )}
-      {listOf(
-        "Proposed to you, by anybody who likes",
-        all.filter((schedule) => !isOwn(schedule)),
-      )}
+      <Scheduled
+        {...own}
+        label="Proposed to you, by anybody who likes"
+        schedules={all.filter((schedule) => !isOwn(schedule))}
+      />
       <NewSchedule {...own} />
     </>
   );

@@ -3,7 +3,7 @@ import { signal } from "@preact/signals";
 import { accountName, parseAccountName, queries, type Range, type Role, type Space, sorts } from "../../src/index.ts";
 import { handOverToMembers } from "../closed-spaces.ts";
 import { ConfirmedForm, type Question } from "../confirmation.tsx";
-import { Card, Choice, Field, type Fields, Form } from "../parts.tsx";
+import { Card, Choice, Field, type Fields, Folded, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { complaint, counted } from "../words.ts";
 import { AccountRoll, OpenRoll, partOf } from "./account-roll.tsx";
@@ -94,7 +94,8 @@ export function Standing({
 }: Props & { role: Role | undefined; isBanned: boolean | undefined }) {
   const { outbox } = session;
   const tag = (_: bigint, held: Role) => <span class="tag">{held}</span>;
-  const mayJoin = role === "invited" || (!role && (space.open ? !isBanned : isBanned === undefined));
+  const mayJoin = role === "invited" || (!role && space.open && !isBanned);
+  const join = <Form button="Join" onSubmit={() => outbox.send({ kind: "join", space: number })} />;
   const leave = () => reviewLeaving({ session, number, space }, role);
   return (
     <Card title={`Space ${number}`}>
@@ -122,9 +123,10 @@ export function Standing({
         </p>
       )}
       <div class="row">
-        {mayJoin && <Form button="Join" onSubmit={() => outbox.send({ kind: "join", space: number })} />}
+        {mayJoin && join}
         {role && <ConfirmedForm button={role === "invited" ? "Decline" : "Leave"} quiet review={leave} />}
       </div>
+      {!role && !space.open && isBanned === undefined && <Folded summary="I have a new invitation">{join}</Folded>}
       {role && role !== "invited" && (
         <>
           <AccountRoll session={session} title="Its members" sort={sorts.members} owner={number} detail={tag} />

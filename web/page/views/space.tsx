@@ -1,5 +1,5 @@
 import { useSignal } from "@preact/signals";
-import { useMemo } from "preact/hooks";
+import { useMemo, useRef } from "preact/hooks";
 import { answerTo, parseAnswer, queries } from "../../src/index.ts";
 import { ConfirmedForm } from "../confirmation.tsx";
 import { Card, Field, type Fields, Form, POLL_MILLIS, useEvery, useWatched } from "../parts.tsx";
@@ -30,6 +30,7 @@ interface Props {
 
 export function SpaceView({ session, number, first }: Props & { first: bigint | undefined }) {
   const answered = useSignal<bigint | undefined>(undefined);
+  const rest = useRef<HTMLDivElement>(null);
   const thread = useMemo(() => new Thread(session, number, first), [number]);
   useEvery(POLL_MILLIS, () => thread.refresh());
   useEvery(POLL_MILLIS, () => thread.tend());
@@ -60,27 +61,18 @@ export function SpaceView({ session, number, first }: Props & { first: bigint | 
     answered.value = post;
     document.querySelector<HTMLElement>("textarea[name=body]")?.focus();
   };
+  const showRest = () => {
+    rest.current?.focus({ preventScroll: true });
+    rest.current?.scrollIntoView();
+  };
   return (
     <div class="columns wide-first">
-      <div>
-        <Standing
-          session={session}
-          number={number}
-          space={space}
-          role={role}
-          isBanned={listed && listing?.isBan === true}
-        />
-        {!space.secrecy && !session.connection.isInVersion1 && (
-          <Polls session={session} space={number} isIn={isIn} isOpen={space.open} />
-        )}
-        {isIn && !session.connection.isInVersion1 && (
-          <Records session={session} space={number} isClosed={!!space.secrecy} moderates={moderates} />
-        )}
-        {moderates && (
-          <Roles session={session} number={number} space={space} isAdmin={role === "admin" || space.admins === 0n} />
-        )}
-      </div>
       <Card title={<bdi>{space.name || `Space ${number}`}</bdi>}>
+        {isIn && (
+          <button type="button" class="link only-on-phones" onClick={showRest}>
+            Go to its {space.secrecy ? "" : "polls, "}records and people
+          </button>
+        )}
         {space.secrecy && session.record && !isIn && <p class="notice">Only its members can read this space.</p>}
         {isIn && thread.needsNewKey.value && <RenewKey session={session} />}
         {isIn && !thread.needsNewKey.value && (
@@ -128,6 +120,24 @@ export function SpaceView({ session, number, first }: Props & { first: bigint | 
             <Form button="Show earlier posts" quiet onSubmit={() => thread.showEarlier()} />
           ))}
       </Card>
+      <div ref={rest} tabindex={-1} class={isIn ? "" : "first-on-phones"}>
+        <Standing
+          session={session}
+          number={number}
+          space={space}
+          role={role}
+          isBanned={listed && listing?.isBan === true}
+        />
+        {!space.secrecy && !session.connection.isInVersion1 && (
+          <Polls session={session} space={number} isIn={isIn} isOpen={space.open} />
+        )}
+        {isIn && !session.connection.isInVersion1 && (
+          <Records session={session} space={number} isClosed={!!space.secrecy} moderates={moderates} />
+        )}
+        {moderates && (
+          <Roles session={session} number={number} space={space} isAdmin={role === "admin" || space.admins === 0n} />
+        )}
+      </div>
     </div>
   );
 }

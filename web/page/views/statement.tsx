@@ -27,7 +27,8 @@ export function Statement({ session }: { session: Session }) {
   const chosen = useSignal<ProvedStatement | undefined>(undefined);
   const choose = async (field: Fields) => {
     const { client, once } = session.connection;
-    const period = periodOf(field("from"), field("to"));
+    const isDay = field("from").split("-").length === 3;
+    const period = periodOf(field("from"), field("to") || (isDay ? dayOf(session.connection.now) : field("from")));
     chosen.value = await statement(client, session.account, period, once);
   };
   const close = () => {
@@ -51,13 +52,8 @@ export function Statement({ session }: { session: Session }) {
             <summary>Any period, and files</summary>
             <Form button="Show this period" quiet onSubmit={choose}>
               <div class="pair">
-                <Field
-                  label="First day"
-                  name="from"
-                  initial={`${today.slice(0, 8)}01`}
-                  hint="Or a month, like 2027-05."
-                />
-                <Field label="Last day" name="to" initial={today} />
+                <Field label="First day" name="from" initial={today.slice(0, 7)} hint="Or a month, like 2027-05." />
+                <Field label="Last day" name="to" optional hint="If empty, today or that month's end." />
               </div>
             </Form>
           </details>
@@ -144,7 +140,10 @@ function Payments({ session, sought, payments, most }: Props & { payments: reado
         session.references.textOf(line),
         amountFigure(amount).replaceAll(",", ""),
         amountFigure(amount),
+        amountFigure(amount).replaceAll(",", "").replace(".", ","),
+        amountFigure(amount).replace(/[.,]/g, (mark) => (mark === "." ? "," : ".")),
         when(time),
+        dayOf(time),
       ].join(" "),
     );
     return words.every((word) => text.includes(word));

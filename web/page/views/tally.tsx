@@ -1,6 +1,7 @@
 /** Where a poll stands. */
 import { accountName, type CheckedTally, isVotedDown, isWon } from "../../src/index.ts";
 import { bylawsWords, counted, figure, slateWords, when } from "../words.ts";
+import { EVERY_OFFICER_IS_NEEDED, needsEveryOfficer } from "./trustees.tsx";
 
 function standingOf({ poll, time }: CheckedTally): string {
   if (time < poll.closes) return `Open until ${when(poll.closes)}, so this is not final.`;
@@ -21,6 +22,7 @@ export function Tally(tally: CheckedTally) {
         {question.text}
       </p>
       {election && <p class="notice">This hands the money to {slateWords(election.slate)}.</p>}
+      {election && needsEveryOfficer(election.slate.board) && <p class="notice bad">{EVERY_OFFICER_IS_NEEDED}</p>}
       {amendment && (
         <p class="notice">
           The officers want the treasury {accountName(amendment.treasury)} to {bylawsWords(amendment.bylaws)}. That

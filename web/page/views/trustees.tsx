@@ -15,9 +15,9 @@ const DELAYS: Record<string, bigint> = {
 };
 const ROLES = ["Guardians, who can lock and recover it", "Officers, who alone decide what it pays"];
 
-const EVERY_OFFICER_IS_NEEDED =
+export const EVERY_OFFICER_IS_NEEDED =
   "Every officer is needed: if one loses their account, the credits are lost for good. Name more officers than decide, and let each have guardians.";
-const needsEveryOfficer = ({ areOfficers, trustees, quorum }: Board) =>
+export const needsEveryOfficer = ({ areOfficers, trustees, quorum }: Board) =>
   areOfficers && quorum === BigInt(trustees.length);
 
 export function Trustees({ session, account, access }: Governed) {

@@ -40,8 +40,8 @@ function reviewAgreement(session: Session, account: bigint, motion: Motion): Pro
   return reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
 }
 
-export function Votes({ session, account, access }: Guarded) {
-  const { keys, board, votes, pending, pause } = access;
+function partOf({ session, account, access }: Guarded) {
+  const { keys, board, votes } = access;
   const voter = session.voterIn(access, account);
   const trusteeAt = (place: bigint | undefined) => board.trustees[Number(place) - keys.length];
   const ownKey = trusteeAt(voter)?.key ?? session.key.publicKey;
@@ -49,9 +49,6 @@ export function Votes({ session, account, access }: Guarded) {
   const hasFallen = (vote: Vote) =>
     vote.voter === voter && session.access && !hasKey(session.access, vote.laterKey ?? ownKey);
   const own = votes.filter((vote) => vote.voter === voter && !hasFallen(vote)).map(({ motion }) => motion);
-  const castCount = votes.filter((vote) => vote.voter === voter).length;
-  // Only an officer can back several motions.
-  const takesBackEach = board.areOfficers && session.connection.version >= 4n;
   // A new key is taken only from its owner's own link, and a run only from its rows: the ledger shows too little of either.
   // And nobody should vote themselves out by a slip.
   const mayAgree = (motion: Motion) =>
@@ -62,6 +59,36 @@ export function Votes({ session, account, access }: Guarded) {
     ![...own, { kind: "halt" } as const, { kind: "revoke", key: ownKey } as const].some((each) =>
       isSameMotion(each, motion),
     );
+  return { voter, trusteeAt, hasFallen, own, mayAgree };
+}
+
+/** Each open motion that the member does not back, once. */
+export function awaitedVotes(ward: Guarded): Motion[] {
+  const found = [...partOf(ward).own];
+  const backed = found.length;
+  for (const { motion } of ward.access.votes) if (!found.some((each) => isSameMotion(each, motion))) found.push(motion);
+  return found.slice(backed);
+}
+
+export function Agree({ motion, ...ward }: Guarded & { motion: Motion }) {
+  const { session, account } = ward;
+  return (
+    <ConfirmedForm
+      button="Agree"
+      quiet
+      isHidden={!partOf(ward).mayAgree(motion)}
+      review={() => reviewAgreement(session, account, motion)}
+    />
+  );
+}
+
+export function Votes(ward: Guarded) {
+  const { session, account, access } = ward;
+  const { keys, board, votes, pending, pause } = access;
+  const { voter, trusteeAt, hasFallen, own } = partOf(ward);
+  const castCount = votes.filter((vote) => vote.voter === voter).length;
+  // Only an officer can back several motions.
+  const takesBackEach = board.areOfficers && session.connection.version >= 4n;
   const nameOf = (place: bigint) => {
     const key = keys[Number(place)];
     if (key) return place === voter ? "This device" : `The device ${keyWords(key)}`;
@@ -86,9 +113,7 @@ export function Votes({ session, account, access }: Guarded) {
                 </small>
               )}
             </span>
-            {mayAgree(vote.motion) && (
-              <ConfirmedForm button="Agree" quiet review={() => reviewAgreement(session, account, vote.motion)} />
-            )}
+            <Agree {...ward} motion={vote.motion} />
             {takesBackEach && vote.voter === voter && (
               <VoteButton
                 session={session}
