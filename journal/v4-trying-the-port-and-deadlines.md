@@ -24,9 +24,12 @@ Each has a test in `PortTest`, `DeadlineTest`, `deadline.test.ts` or `examples/r
 | A copy of `port.db` lacked keys, even after an orderly stop | They were in `port.db-wal` | A rollback journal, so each commit is in the one file |
 | A folder that was used with another network would have answered for the first | The file named none | It does, and is refused |
 | A treasury's payment without a reference got 503 for ever, which the example repeats | The operation was built only after the check of the input | It is built in the check too |
-| In a stall, `pay --deadline 6` signed, and said *unknown* after 35 s | To a new client the stalled network's last block was new | A block counts only if its time agrees, within 4 s, with the device's clock, or has kept pace with elapsed time for a second. Two stalled nodes may be a block apart, so one step is not enough. A wrong clock costs a new client that second |
+| In a stall, `pay --deadline 6` signed, and said *unknown* after 35 s | To a new client the stalled network's last block was new | A block counts only if its time agrees, within 4 s, with the device's clock or with the block before. A wrong clock costs a new client one more block |
 | Java's outbox said *too late* of a payment that a second call had made meanwhile | It looked at the folder only before it waited | It looks again, as TypeScript's did |
 | The example crashed on `25.50`, and paid 25 for `2_5` | `int` | It checks its arguments |
+
+**A stricter rule failed.** Two stalled nodes that are a block apart still pass for time running, and the call then ends as unknown. So block time first had to keep pace for a
+whole second. With a wrong clock that can take two idle blocks, and on a crowded machine `deadline.test.ts` then got *unsent* from a healthy network. To refuse such payments is worse.
 
 One old block no longer has an action signed. So the test of signing anew now replays several, which show time passing. Its assertions are the same.
 

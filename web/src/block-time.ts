@@ -10,8 +10,6 @@ const LATEST_TIME = 2n ** 63n - 1n;
 const FRESH_MILLIS = 2_000;
 /** An idle network's block time lags by up to three seconds. */
 const MOST_LAG_MILLIS = 4_000;
-/** By then each node has been asked, so a later block is no longer just the last one of a node that was further on. */
-const LEAST_STEADY_MILLIS = 1_000;
 const TURN_MILLIS = 100;
 const TURN_IN_A_STALL_MILLIS = 500;
 const STALL_AFTER_MILLIS = 5_000;
@@ -20,9 +18,7 @@ export class BlockTime {
   #newest = 0n;
   /** The elapsed time at which that block was first seen. */
   #seenAt = -Infinity;
-  /** The elapsed time since which block time has kept pace with it. */
-  #steadySince = 0;
-  /** That was long enough, or the device's clock agreed. A stalled network's last block shows neither. */
+  /** Its time agreed with the device's clock, or with the sighting before. A stalled network's last block does neither. */
   #wasCurrent = false;
   readonly #waiters = new Set<{ readonly time: bigint; readonly resume: () => void }>();
   #newestWaiterAt = 0;
@@ -44,10 +40,8 @@ export class BlockTime {
   /** Only for a verified block. */
   saw(time: bigint): void {
     if (time <= this.#newest) return;
-    if (!this.#newest || Math.abs(this.millisUntil(time)) >= MOST_LAG_MILLIS) this.#steadySince = performance.now();
-    this.#wasCurrent =
-      Math.abs(Number(time) - Date.now()) < MOST_LAG_MILLIS ||
-      performance.now() - this.#steadySince >= LEAST_STEADY_MILLIS;
+    const lags = [Number(time) - Date.now(), this.millisUntil(time)];
+    this.#wasCurrent = lags.some((lag) => Math.abs(lag) < MOST_LAG_MILLIS);
     [this.#newest, this.#seenAt] = [time, performance.now()];
     for (const waiter of this.#waiters) if (time > waiter.time) waiter.resume();
   }

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { BlockTime } from "../src/block-time.ts";
 
-test("old blocks are taken for the present only once they have kept pace for a while", ({ mock }) => {
+test("an old block is taken for the present only if it has kept pace with the one before", ({ mock }) => {
   let elapsed = 50_000;
   mock.method(performance, "now", () => elapsed);
   const time = new BlockTime(async () => {});
@@ -15,7 +15,7 @@ test("old blocks are taken for the present only once they have kept pace for a w
   };
 
   assert.equal(isFreshAfter(0, old), false);
-  assert.equal(isFreshAfter(100, old + 50n), false);
+  assert.equal(isFreshAfter(100, old), false);
   assert.equal(isFreshAfter(1_000, old + 1_100n), true);
   assert.equal(isFreshAfter(60_000, old + 9_000n), false);
   assert.equal(isFreshAfter(0, BigInt(Date.now())), true);

@@ -161,7 +161,6 @@ class DeadlineTest {
             while (replayed.get() < old.size() - 1) {
                 carolAt(client);
             }
-            Thread.sleep(1_100);
             assertThat(client.act(carolAt(client), PAYMENT, inSeconds(10)).join())
                     .isInstanceOf(Ending.Applied.class);
             assertThat(heard.stream().map(Action::id).distinct()).hasSize(2);

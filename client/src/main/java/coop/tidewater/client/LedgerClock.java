@@ -31,18 +31,14 @@ public final class LedgerClock {
     /** An idle network's block time lags by up to three seconds. */
     private static final long MOST_LAG_MILLIS = 4_000;
 
-    /** By then each node has been asked, so a later block is no longer just the last one of a node that was further on. */
-    private static final long LEAST_STEADY_MILLIS = 1_000;
-
     /**
      * The newest block's time, and the elapsed time at which it was first seen.
      *
-     * @param steadySinceMillis the elapsed time since which block time has kept pace with it
-     * @param wasCurrent that was long enough, or the device's clock agreed. A stalled network's last block shows neither
+     * @param wasCurrent its time agreed with the device's clock, or with the sighting before. A stalled network's last block does neither
      */
-    private record Sighting(long blockMillis, long seenMillis, long steadySinceMillis, boolean wasCurrent) {}
+    private record Sighting(long blockMillis, long seenMillis, boolean wasCurrent) {}
 
-    private volatile Sighting newest = new Sighting(0, Attempts.nowMillis(), Attempts.nowMillis(), false);
+    private volatile Sighting newest = new Sighting(0, Attempts.nowMillis(), false);
 
     private final Supplier<HistoryId> history;
 
@@ -62,13 +58,9 @@ public final class LedgerClock {
 
     synchronized void saw(BlockHeader block) {
         if (block.timeMillis() > newest.blockMillis) {
-            long nowMillis = Attempts.nowMillis();
-            long steadySinceMillis = Math.abs(block.timeMillis() - estimateMillis()) < MOST_LAG_MILLIS
-                    ? newest.steadySinceMillis
-                    : nowMillis;
             boolean isCurrent = Math.abs(block.timeMillis() - System.currentTimeMillis()) < MOST_LAG_MILLIS
-                    || nowMillis - steadySinceMillis >= LEAST_STEADY_MILLIS;
-            newest = new Sighting(block.timeMillis(), nowMillis, steadySinceMillis, isCurrent);
+                    || Math.abs(block.timeMillis() - estimateMillis()) < MOST_LAG_MILLIS;
+            newest = new Sighting(block.timeMillis(), Attempts.nowMillis(), isCurrent);
         }
     }
 

@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down; and shows the mirror's pushes.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-LiaHoQ+0WCSC3v86LXzjHyKSSYcWOOoxqDqHTXY8zWw=";
+const PAGE_HASH = "sha256-KaRSTZmhyTh/MjT4U27YdghL//+aVWb/w2kpT6QS+w0=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
