@@ -26,5 +26,6 @@ Each is in `first-sight.test.ts`, but for the last two.
 | Bylaws could need more ballots than voters, and needed another poll's roll | The first is refused. They draw a roll from the space's members |
 | A slate of whom all must decide had no warning | Its proposer and its voters get the one that officers get |
 | A run's unknown account had no row; a ballot said "option 2"; a removed member was offered Join | The row; the option's text; Join is folded away where no invitation is known |
+| A run's review had no names, and a sheet in EUR was told of "one credit" | It shows the file's names, as only the file's word. The message names no unit |
 | A treasury without a key listed the device 0100-0000-0000-0000 | It says that it has none |
 | Lifting a ban was called "Remove or unban" | "Lift the ban" |

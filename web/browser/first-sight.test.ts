@@ -145,7 +145,7 @@ test("bylaws draw their own roll, and neither they nor a slate hide terms that c
   await expect(bens.dialog).toContainText("Every officer is needed");
 });
 
-test("a run's review names the row of an unknown account", async ({ town }) => {
+test("a run's review names the row of an unknown account, and shows the file's names", async ({ town }) => {
   const [treasury, ann, ben] = [await town.enrol(), await town.enrol(), await town.enrol()];
   await treasury.names([ann, ben], 0n);
   const anns = await ann.phone();
@@ -153,6 +153,8 @@ test("a run's review names the row of an unknown account", async ({ town }) => {
   await anns.unfold("Approve a pay run");
   await anns.submitRun("Wages", `account,credits\n${ben.number},70\n1042-76,1\n`, "Approve the run");
   await expect(anns.page.getByRole("alert")).toContainText("Row 2 cannot be paid. There is no account 1042-76");
+  await anns.submitRun("Wages", `name,account,credits\nThe baker,${ben.number},70\n`, "Approve the run");
+  await expect(anns.dialog.getByLabel("Payees")).toContainText("The file says The baker.");
 });
 
 withNetwork.describe(() => {

@@ -58,7 +58,7 @@ function payeeIn({ cell, value }: SheetRow<"account" | "reference" | "paid by" |
 export async function rowsOfSheet(file: Uint8Array, unit: Unit, dialect: Dialect = {}): Promise<Row[]> {
   const rows = await readSheet(file, payments(unit), unit, dialect, (row) => {
     const paid = { ...payeeIn(row), amount: row.amount("credits") };
-    demand(paid.amount > 0n, "a transfer moves at least one credit");
+    demand(paid.amount > 0n, "an amount must be above 0");
     return paid;
   });
   demand(rows.length > 0, "the file has no rows");

@@ -1,5 +1,14 @@
 /** Who may act for the member's account, and the accounts that the member is a guardian or an officer of. */
-import { accountName, awaitsKey, equal, hasReader, parseAccountName, sorts, toHex, votingKey } from "../../src/index.ts";
+import {
+  accountName,
+  awaitsKey,
+  equal,
+  hasReader,
+  parseAccountName,
+  sorts,
+  toHex,
+  votingKey,
+} from "../../src/index.ts";
 import { Card, Field, type Fields, Form, useLoaded, useWatched } from "../parts.tsx";
 import type { Governed, Session } from "../session.ts";
 import { credits, keyWords, NO_TRUSTEE } from "../words.ts";

@@ -25,7 +25,7 @@ import { LOCKED } from "../access-words.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { Delay, Field, type Fields, Form } from "../parts.tsx";
 import type { Governed, Session } from "../session.ts";
-import { rowsIn, totalOf } from "../sheet.ts";
+import { namesIn, rowsIn, totalOf } from "../sheet.ts";
 import {
   amountFigure,
   complaint,
@@ -59,7 +59,18 @@ function RunFields() {
 
 const runIn = async (field: Fields, data: FormData) => new PaymentRun(field("name"), await rowsIn(data));
 
-function Payees({ session, rows, payer }: { session: Session; rows: readonly Row[]; payer: Account }) {
+/** A run's file need not have any. */
+const namesBesideRows = (data: FormData) => namesIn(data).catch(() => undefined);
+
+interface PayeesProps {
+  readonly session: Session;
+  readonly rows: readonly Row[];
+  readonly payer: Account;
+  /** Only the file's word. */
+  readonly names: ReadonlyMap<bigint, string> | undefined;
+}
+
+function Payees({ session, rows, payer, names }: PayeesProps) {
   const total = totalOf(rows);
   return (
     <>
@@ -73,6 +84,11 @@ function Payees({ session, rows, payer }: { session: Session; rows: readonly Row
           <li key={row}>
             <span class="grow">
               <Who session={session} account={row.recipient} />
+              {names?.has(row.recipient) && (
+                <small>
+                  The file says <bdi>{names.get(row.recipient)}</bdi>.
+                </small>
+              )}
               {row.reference && (
                 <small>
                   <bdi>{row.reference}</bdi>
@@ -123,7 +139,9 @@ export function ApproveRun({ session, account }: Governed) {
       "Approve it",
     );
     const warnings = await runWarnings(treasury, run, known !== undefined);
-    const payees = <Payees key="payees" session={session} rows={run.rows} payer={record} />;
+    const payees = (
+      <Payees key="payees" session={session} rows={run.rows} payer={record} names={await namesBesideRows(data)} />
+    );
     return {
       ...question,
       title: `Approve “${run.id.name}”?`,
@@ -202,7 +220,7 @@ export function SendRun({ session }: { session: Session }) {
         ...(await runWarnings(treasury, run, rows.length < run.rows.length)),
         rows.length < run.rows.length &&
           `The file's other ${counted(run.rows.length - rows.length, "row")} were paid before.`,
-        <Payees key="payees" session={session} rows={rows} payer={record} />,
+        <Payees key="payees" session={session} rows={rows} payer={record} names={await namesBesideRows(data)} />,
       ],
       button: "Pay the run",
       act: () => send(run),

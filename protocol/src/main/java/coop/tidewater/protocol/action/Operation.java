@@ -263,7 +263,7 @@ public sealed interface Operation
         }
 
         static void requireTerms(long amount, String reference) {
-            require(amount > 0, "a transfer moves at least one credit");
+            require(amount > 0, "an amount must be above 0");
             require(
                     reference.isEmpty() || reference.getBytes(UTF_8).length <= MAX_REFERENCE_BYTES,
                     "a reference has at most 64 bytes");

@@ -26,7 +26,7 @@ public record SealedTransfer(long amount, String commitment, List<Long> otherNam
             new Kind(130, SealedTransfer::decode, Kind.Funding.SEALED_PAYMENT, Kind.Retry.ADDS, Kind.Creates.POST);
 
     public SealedTransfer {
-        require(amount > 0, "a transfer moves at least one credit");
+        require(amount > 0, "an amount must be above 0");
         require(otherNames.size() <= MAX_NAMES, "a sealed transfer lists at most 64 names");
         require(post.space() >= Post.FIRST_MAILBOX, "an envelope goes to an account's mailbox");
         require(post.textBytes() <= MAX_ENVELOPE_BYTES, "a reference's envelope has at most 2 KiB");
