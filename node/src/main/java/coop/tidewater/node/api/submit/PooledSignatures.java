@@ -13,7 +13,7 @@ import java.util.function.IntSupplier;
 
 /**
  * Runs connections' turns together, and checks their signatures in one batch: alone, each would cost five times as much. A turn waits
- * only while those before it began a moment ago, so nothing waits on a quiet node.
+ * only while requests come densely, so nothing waits on a quiet node.
  */
 public final class PooledSignatures implements Executor {
     /** The longest that turns gather in a small network. */
@@ -21,6 +21,12 @@ public final class PooledSignatures implements Executor {
 
     /** 15 ms among 300 nodes, where an action then waits six times as long for an event. */
     static final long GATHERING_NANOS_PER_SEAT = 50_000;
+
+    /** Requests that come further apart do not gather: one by one they take a fortieth of a core. Among 300 nodes most have so few. */
+    static final long SPARSE_NANOS = 2_000_000;
+
+    /** That is judged over several batches, since each is counted only when the next begins. */
+    private static final double KEPT_SHARE = 7 / 8.0;
 
     /** @param nanos the turn's share of the time that its batch took */
     record Verdicts(boolean[] isGood, long nanos) {}
@@ -35,6 +41,8 @@ public final class PooledSignatures implements Executor {
     private final List<Runnable> gathered = new ArrayList<>();
     private long begunNanos;
     private long gatheringNanos;
+    private double recentNanos;
+    private double recentRequests;
 
     private final List<Turn> waiting = new ArrayList<>();
     private int waitingActions;
@@ -76,9 +84,14 @@ public final class PooledSignatures implements Executor {
     private synchronized List<Runnable> takeGathered() {
         long nowNanos = loop.clock().nowNanos();
         // As long as a good batch has lately taken to come, so that a busy node's slots are not left idle.
-        double nanosEach = (double) (nowNanos - begunNanos) / Math.max(1, requestsSinceBegun.getAndSet(0));
+        int requests = Math.max(1, requestsSinceBegun.getAndSet(0));
+        double nanosEach = (double) (nowNanos - begunNanos) / requests;
+        recentNanos = KEPT_SHARE * recentNanos + (nowNanos - begunNanos);
+        recentRequests = KEPT_SHARE * recentRequests + requests;
         long longestNanos = Math.max(GATHERING_NANOS, GATHERING_NANOS_PER_SEAT * seats.getAsInt());
-        gatheringNanos = (long) Math.min((double) longestNanos, nanosEach * verifier.goodBatchSize());
+        gatheringNanos = recentNanos >= recentRequests * SPARSE_NANOS
+                ? 0
+                : (long) Math.min((double) longestNanos, nanosEach * verifier.goodBatchSize());
         begunNanos = nowNanos;
         List<Runnable> turns = List.copyOf(gathered);
         gathered.clear();

@@ -27,6 +27,7 @@ class PooledSignaturesTest implements IoThread {
     private static final Operation PAYMENT = new Operation.Transfer(1, 1);
     private static final Action FORGED =
             Action.create(Hash.ZERO, 0, KEY.publicKey(), 1, 0, PAYMENT, _ -> KEY.sign(new byte[0]));
+    private static final int DENSE_REQUESTS = 20;
 
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final List<Long> delaysNanos = new ArrayList<>();
@@ -79,6 +80,7 @@ class PooledSignaturesTest implements IoThread {
     @Test
     void nothingWaitsOnAQuietNodeAndLittleOnAVeryBusyOne() {
         PooledSignatures pool = poolOn(new WatchedVerifier(100, sizes));
+        pool.noteRequests(DENSE_REQUESTS);
         long tenthNanos = GATHERING_NANOS / 10;
         for (long pauseNanos : new long[] {GATHERING_NANOS, GATHERING_NANOS, tenthNanos}) {
             nanos.addAndGet(pauseNanos);
@@ -98,6 +100,7 @@ class PooledSignaturesTest implements IoThread {
     void turnsGatherForLongerWhereRoundsAreLonger() {
         seats = 300;
         PooledSignatures pool = poolOn(new WatchedVerifier(100, sizes));
+        pool.noteRequests(DENSE_REQUESTS);
         for (long pauseNanos : new long[] {GATHERING_NANOS, 0}) {
             nanos.addAndGet(pauseNanos);
             offer(pool, good());
@@ -105,6 +108,19 @@ class PooledSignaturesTest implements IoThread {
         }
 
         assertThat(delaysNanos).containsExactly(0L, seats * PooledSignatures.GATHERING_NANOS_PER_SEAT);
+    }
+
+    @Test
+    void theFewClientsOfAUsualNodeAmongManyDoNotWait() {
+        seats = 300;
+        PooledSignatures pool = poolOn(new WatchedVerifier(100, sizes));
+        for (int request = 0; request < 5; request++) {
+            nanos.addAndGet(3 * PooledSignatures.SPARSE_NANOS);
+            offer(pool, good());
+            runTasks();
+        }
+
+        assertThat(delaysNanos).containsOnly(0L);
     }
 
     @Test
