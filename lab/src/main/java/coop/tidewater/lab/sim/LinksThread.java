@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.sim.cpu.EventLoop;
 import coop.tidewater.lab.sim.cpu.Processor;
+import coop.tidewater.lab.sim.cpu.Tunnel;
 import coop.tidewater.lab.sim.store.NodeLedger;
 import coop.tidewater.protocol.event.UnknownKeyException;
 import coop.tidewater.protocol.wire.Decoder;
@@ -27,6 +28,7 @@ final class LinksThread {
     private final Processor processor;
     private final EventLoop replicaThread;
     private final EventLoop loop;
+    private final Tunnel tunnel;
 
     /** What the links' thread has read in this turn. */
     private final List<Runnable> read = new ArrayList<>();
@@ -45,6 +47,7 @@ final class LinksThread {
         this.replicaThread = replicaThread;
         this.sentMillis = new long[world.plan().nodes()];
         this.receivedMillis = new long[world.plan().nodes()];
+        this.tunnel = new Tunnel(processor, world.plan().costs().hosts().byteMicros());
         this.loop = new EventLoop(
                 processor, LINKS_GATHER_MICROS_PER_SEAT * seats, Integer.MAX_VALUE, LINK_WAKE_UPS, this::handOver);
     }
@@ -52,11 +55,20 @@ final class LinksThread {
     void send(int peer, Message message) {
         loop.charge(Costs.MESSAGE);
         chargePacket(sentMillis, peer);
-        machine.port().send(peer, message);
+        tunnel.pass(message.wireBytes(), () -> machine.port().send(peer, message));
     }
 
     void receive(int peer, Message message, Consumer<Message> then) {
         chargePacket(receivedMillis, peer);
+        tunnel.pass(message.wireBytes(), () -> read(message, then));
+    }
+
+    /** News of a link stays in order with its messages. */
+    void report(Runnable news) {
+        tunnel.pass(0, () -> pass(0, news));
+    }
+
+    private void read(Message message, Consumer<Message> then) {
         if (message instanceof CompactEvent event && event.omitsKeys()) {
             pass(
                     Costs.MESSAGE + Costs.EVENT_SIGNATURE + event.payload().count() * Costs.KEY_LOOKUP,
@@ -95,7 +107,7 @@ final class LinksThread {
         }
     }
 
-    void pass(double workMicros, Runnable input) {
+    private void pass(double workMicros, Runnable input) {
         loop.post(() -> {
             loop.charge(workMicros);
             read.add(input);

@@ -96,6 +96,11 @@ final class Beat {
         return expectedCount(round) > supermajority + rosterSize / SEATS_PER_SPARE;
     }
 
+    /** Whether no seat at all has been spare, in this round so far and in the two before. */
+    boolean isBare(long round) {
+        return Math.max(admittedCount(round), expectedCount(round)) <= supermajority;
+    }
+
     private int expectedCount(long round) {
         return Math.max(admittedCount(round - 1), admittedCount(round - 2));
     }

@@ -1,7 +1,8 @@
 package coop.tidewater.replica.host;
 
-import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.HIDDEN_LATENESS_MILLIS;
 import static coop.tidewater.replica.Tuning.OVERDUE_MILLIS;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import java.util.Arrays;
@@ -45,6 +46,9 @@ public final class Tempo {
 
     private static final int ROUNDS_KEPT = 9;
 
+    /** The fewest that pass over a stall. While events are sized for rounds that are too short, a backlog grows. */
+    private static final int LENGTHS_KEPT = 3;
+
     private record Wish(long millis, long heardMillis) {}
 
     /** Each creator's newest. If each node went by its own, the far ones would be the last to step. */
@@ -53,7 +57,8 @@ public final class Tempo {
     private final TrimmedMean reachMillis = new TrimmedMean(ROUNDS_KEPT);
     private final TrimmedMean quorumMillis = new TrimmedMean(ROUNDS_KEPT);
     private final TrimmedMean lagMillis = new TrimmedMean(ROUNDS_KEPT);
-    private final TrimmedMean lengthMillis = new TrimmedMean(ROUNDS_KEPT);
+    private final TrimmedMean lengthMillis = new TrimmedMean(LENGTHS_KEPT);
+    private final TrimmedMean lateMillis = new TrimmedMean(ROUNDS_KEPT);
     private double quickestMillis = 1;
     private double slowestMillis = 1;
     private double easyMillis = 1;
@@ -107,6 +112,15 @@ public final class Tempo {
         lengthMillis.add(millis);
     }
 
+    public void sawOwnEventLate(long millis) {
+        lateMillis.add(millis);
+    }
+
+    /** By how much this node's events have lately held up rounds that needed them. */
+    public double lateMillis() {
+        return Math.max(0, lateMillis.get() - HIDDEN_LATENESS_MILLIS);
+    }
+
     /** What this node tells its peers. */
     public long wishMillis() {
         return Math.round(Math.max(reachMillis.get(), relievingMillis()));
@@ -144,8 +158,8 @@ public final class Tempo {
         return (int) Math.max(quickestMillis, agreedMillis);
     }
 
-    /** How long rounds do last, and so how much an event must carry, up to what peers take on its creator's word. */
+    /** How long rounds do last, and so how much an event must carry. A longer one is a stall. */
     public int roundMillis() {
-        return (int) Math.max(eventMillis(), Math.min(lengthMillis.get(), LATE_MILLIS));
+        return (int) Math.max(eventMillis(), Math.min(lengthMillis.get(), SLOW_MILLIS));
     }
 }

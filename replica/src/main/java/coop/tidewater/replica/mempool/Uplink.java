@@ -6,8 +6,11 @@ import static coop.tidewater.replica.Tuning.FULLEST_TIMES_COMFORTABLE;
 import static coop.tidewater.replica.Tuning.HIDDEN_UPLOAD_MILLIS;
 import static coop.tidewater.replica.Tuning.KEPT_SHARE;
 import static coop.tidewater.replica.Tuning.KEPT_UPLOAD_MILLIS;
+import static coop.tidewater.replica.Tuning.LATEST_NODES_PART;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.PAYLOAD_SHARE;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.SMOOTHING;
 
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.replica.host.Clock;
@@ -33,6 +36,11 @@ public final class Uplink {
     private long keptBytes;
     private boolean hasBacklog;
 
+    /** What this node's events have lately been allowed to carry, whatever its link. */
+    private double mostBytes = Payload.MAX_BYTES;
+
+    private boolean hasBeenLimited;
+
     Uplink(SendQueue sendQueue, Tempo tempo, Clock clock) {
         this.sendQueue = sendQueue;
         this.link = sendQueue.link();
@@ -50,6 +58,11 @@ public final class Uplink {
     void holds(long keptBytes, boolean hasBacklog) {
         this.keptBytes = keptBytes;
         this.hasBacklog = hasBacklog;
+    }
+
+    void mayCarry(int bytes) {
+        mostBytes += (bytes - mostBytes) / (hasBeenLimited ? SMOOTHING : 1);
+        hasBeenLimited = true;
     }
 
     int eventMillis() {
@@ -76,7 +89,10 @@ public final class Uplink {
     long roomBytes() {
         double share = PAYLOAD_SHARE * Math.max(link.share(), COMFORTABLE_SHARE);
         long savedBytes = (long) payloadBytes.refill(clock.nowMillis(), perSecond(share), 1 + 1.5 * perEvent(share));
-        return hasBacklog ? savedBytes : Math.min(savedBytes, 1 + perEvent(evenShare()));
+        if (hasBacklog && lateShare() == 0) {
+            return savedBytes;
+        }
+        return Math.min(savedBytes, 1 + perEvent(inTime(hasBacklog ? fullShare() : evenShare())));
     }
 
     void spend(long bytes) {
@@ -87,7 +103,7 @@ public final class Uplink {
 
     /** What an event is filled to by choice. */
     long comfortableBytes() {
-        return perEvent(ownPart(comfortableShare()));
+        return perEvent(inTime(ownPart(comfortableShare())));
     }
 
     long comfortableBytesOfPeer() {
@@ -96,10 +112,8 @@ public final class Uplink {
 
     /** What it is filled to for peers. A node whose link is weak takes nothing from them. */
     long hospitableBytes() {
-        long evenBytes = perEvent(evenShare()) - (hasBacklog ? 0 : keptBytes);
-        return link.share() < 0.5
-                ? 0
-                : Math.min(evenBytes, perEvent(ownPart((comfortableShare() + PAYLOAD_SHARE) / 2)));
+        long evenBytes = perEvent(inTime(evenShare())) - (hasBacklog ? 0 : keptBytes);
+        return link.share() < 0.5 ? 0 : Math.min(evenBytes, perEvent(ownPart((comfortableShare() + fullShare()) / 2)));
     }
 
     /** How much one peer may have carried a second time. */
@@ -112,7 +126,7 @@ public final class Uplink {
     }
 
     boolean isFull(double loadBytesPerSecond) {
-        return loadBytesPerSecond >= perSecond(Math.min(PAYLOAD_SHARE, evenShare() / FULLEST_TIMES_COMFORTABLE));
+        return loadBytesPerSecond >= perSecond(Math.min(fullShare(), evenShare() / FULLEST_TIMES_COMFORTABLE));
     }
 
     /** How long an event takes to reach its last peer, from a node with this load. */
@@ -123,7 +137,21 @@ public final class Uplink {
     /** There is no point in forwarding to peers that are just as busy, so it is always somewhat above the mean. */
     private double comfortableShare() {
         double keptShare = Math.min(KEPT_SHARE, KEPT_UPLOAD_MILLIS / eventMillis());
-        return Math.clamp(fullness() * PAYLOAD_SHARE, keptShare, PAYLOAD_SHARE);
+        return Math.min(fullShare(), Math.max(fullness() * fullShare(), keptShare));
+    }
+
+    /** Of the link, with every event full. In long rounds that is bounded by what one event may hold. */
+    private double fullShare() {
+        return Math.clamp(1000 * mostBytes / eventMillis() / perSecond(1), KEPT_SHARE, PAYLOAD_SHARE);
+    }
+
+    /** A node that steps late has that much less time to upload, if its event is to arrive with the others. */
+    private double inTime(double share) {
+        return Math.max(share * LATEST_NODES_PART, share - lateShare());
+    }
+
+    private double lateShare() {
+        return tempo.lateMillis() / eventMillis();
     }
 
     /** With no seat to spare, a round lasts until its fullest event has come. If that grew with the round, long rounds would feed themselves. */
@@ -136,7 +164,7 @@ public final class Uplink {
     /** Above 1, the mean event is too full to have room for a busy node's actions. */
     double fullness() {
         double meanShare = networkBytes.perSecond(clock.nowMillis()) / (double) creators / perSecond(1);
-        return (1 + COMFORTABLE_SHARE) * meanShare / PAYLOAD_SHARE;
+        return (1 + COMFORTABLE_SHARE) * meanShare / fullShare();
     }
 
     /** Only this node can answer its clients, while any can carry their actions. So with more than most it carries less. */
@@ -146,9 +174,10 @@ public final class Uplink {
         return Math.min(share * link.share(), PAYLOAD_SHARE * link.share() - excess);
     }
 
-    /** A round that lasts longer than usual brings more actions, and has left the link idle for longer. */
+    /** A round that lasts longer than usual brings more actions, and has left the link idle for longer. A far longer one is a stall. */
     private long perEvent(double share) {
-        long millis = Math.max(eventMillis(), Math.min(clock.nowMillis() - spentMillis, LATE_MILLIS));
+        long longestMillis = Math.clamp(2L * eventMillis(), LATE_MILLIS, SLOW_MILLIS);
+        long millis = Math.max(eventMillis(), Math.min(clock.nowMillis() - spentMillis, longestMillis));
         return (long) (perSecond(share) * millis / 1000);
     }
 

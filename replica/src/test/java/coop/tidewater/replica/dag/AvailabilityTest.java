@@ -203,7 +203,7 @@ class AvailabilityTest {
         node = new TestGraph(300);
         var atAPeer = new Allowance(300, EventLimits.allowanceBytes(300, 1));
         for (int round = 0; round < 3; round++) {
-            int roomBytes = node.availability.payloadRoomBytes();
+            int roomBytes = node.availability.payloadRoomBytes(false);
             Event own = node.make(0, round, kibibytes(roomBytes >> 10));
             assertThat(atAPeer.hasRoomFor(own.ref(), EventLimits.chargedBytes(300, CompactEvent.bare(own))))
                     .isTrue();
@@ -217,6 +217,22 @@ class AvailabilityTest {
             node.add(own);
         }
         assertThat(atAPeer.leftBytes()).isLessThan(2 << 10);
+    }
+
+    @Test
+    void whenEverybodyIsNeededEveryEventMayBeFullAndItsPeersStillBuildOnIt() {
+        node = new TestGraph(300);
+        int others = node.roster.supermajority() - 1;
+        Payload full = kibibytes((EventLimits.maxPayloadBytes(300) >> 10) - 1);
+        for (int round = 0; round < 4; round++) {
+            assertThat(node.availability.payloadRoomBytes(true)).isEqualTo(EventLimits.maxPayloadBytes(300));
+            var made = new ArrayList<Event>();
+            for (int creator = 0; creator <= others; creator++) {
+                made.add(node.make(creator, round, creator < 2 ? full : Payload.EMPTY));
+            }
+            made.forEach(node::add);
+            assertThat(fits(made.get(1))).isTrue();
+        }
     }
 
     private Event polledTip() {

@@ -224,7 +224,7 @@ class EventBufferTest {
         buffer.receive(LIAR, CompactEvent.bare(empty));
 
         assertThat(parts.graph.eventsOf(lastRound + 1)).containsExactly(empty);
-        assertThat(parts.availability.payloadRoomBytes()).isZero();
+        assertThat(parts.availability.payloadRoomBytes(false)).isZero();
     }
 
     /** The peer that it names may hold the event without its parents, and must not be blamed if there are none. */

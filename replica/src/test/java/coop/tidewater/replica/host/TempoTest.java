@@ -1,6 +1,6 @@
 package coop.tidewater.replica.host;
 
-import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -104,7 +104,17 @@ class TempoTest {
         assertThat(tempo.eventMillis()).isEqualTo(Pace.usualEventMillis(300));
 
         IntStream.range(0, 30).forEach(_ -> tempo.sawRoundLast(60_000));
-        assertThat(tempo.roundMillis()).isEqualTo(LATE_MILLIS);
+        assertThat(tempo.roundMillis()).isEqualTo(SLOW_MILLIS);
+    }
+
+    @Test
+    void twoLongRoundsAreEnoughToSizeEventsForThem() {
+        Tempo tempo = amongNodes(300);
+
+        IntStream.range(0, 30).forEach(_ -> tempo.sawRoundLast(130));
+        IntStream.range(0, 2).forEach(_ -> tempo.sawRoundLast(700));
+
+        assertThat(tempo.roundMillis()).isEqualTo(700);
     }
 
     @Test

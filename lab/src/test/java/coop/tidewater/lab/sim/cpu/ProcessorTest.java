@@ -96,7 +96,7 @@ class ProcessorTest {
     @Test
     void aBusyHostKeepsBackItsShareOfTheTime() {
         var processor = new Processor(actor, 1, NO_PAUSES);
-        processor.suffer(new Contention(0.4, 0, 0), new SplittableRandom(1));
+        processor.suffer(new Contention(0.4, Contention.Stalls.LONG, 0, 0), new SplittableRandom(1));
         var thread = new ThreadPool(processor, 1, false);
         for (int job = 0; job < 10_000; job++) {
             thread.run(0, 100_000, note("job"));
