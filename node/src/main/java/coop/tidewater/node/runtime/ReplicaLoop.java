@@ -60,7 +60,7 @@ public final class ReplicaLoop implements Mesh.Listener {
     private final Lifecycle lifecycle;
     private final StageMetrics stageMetrics = new StageMetrics();
     private final ReturnLog returns = new ReturnLog(line -> LOG.log(INFO, line));
-    private final Strain strain = Strain.ofThisProcess();
+    private final Strain strain = new Strain();
     private volatile @Nullable Progress progress;
     private volatile AdmissionPolicy admission = AdmissionPolicy.OPEN;
     private long progressDueMillis;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>what events take to come, or the votes split;
- *   <li>what keeps its own replica's queue short, and its processor from being full;
+ *   <li>what keeps its own replica's queue short;
  *   <li>what leaves a supermajority the processor time to keep their ledgers up with the order.
  * </ul>
  *
@@ -30,9 +30,6 @@ public final class Tempo {
 
     /** So few events in the whole network cost too little to be worth saving. */
     private static final double FEW_EVENTS_PER_SECOND = 1_500;
-
-    /** A block has costs of its own too, in signatures and hashing. A full processor is worth rounds this long in any network. */
-    private static final double STRAINED_MILLIS = 120;
 
     /** A ledger that keeps up applies a round in less than the round lasted, so longer rounds cannot feed their own cause. */
     private static final double LAG_SHARE = 0.5;
@@ -73,17 +70,13 @@ public final class Tempo {
         quickestMillis = pace.eventMillis();
         slowestMillis = Math.max(
                 Math.max(quickestMillis, Pace.usualEventMillis(rosterSize)), 1000 * rosterSize / FEW_EVENTS_PER_SECOND);
-        easyMillis = bounded(easyMillis);
+        easyMillis = Math.clamp(easyMillis, quickestMillis, slowestMillis);
     }
 
     public void wasBusy(double share, long forMillis) {
         double perSecond = share > EASY_SHARE ? SLOWING_PER_SECOND : QUICKENING_PER_SECOND;
         double factor = Math.exp(perSecond * (share - EASY_SHARE) * forMillis / 1000);
-        easyMillis = bounded(easyMillis * factor);
-    }
-
-    private double bounded(double millis) {
-        return Math.clamp(millis, quickestMillis, Math.max(slowestMillis, STRAINED_MILLIS));
+        easyMillis = Math.clamp(easyMillis * factor, quickestMillis, slowestMillis);
     }
 
     public void sawElection(boolean wasLate) {
@@ -134,7 +127,7 @@ public final class Tempo {
     }
 
     private double relievingMillis() {
-        return Math.max(easyMillis, Math.min(LAG_SHARE * lagMillis.get(), slowestMillis));
+        return Math.clamp(LAG_SHARE * lagMillis.get(), easyMillis, slowestMillis);
     }
 
     /** For a round whose events have all come. */
