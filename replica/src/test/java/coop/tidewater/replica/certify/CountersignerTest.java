@@ -10,6 +10,7 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.Certificate;
+import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.BlsShare;
 import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.crypto.Hash;
@@ -139,7 +140,8 @@ class CountersignerTest {
     void aRescuesRestartIsNeverCountersigned() {
         Hash none = Hash.ZERO;
         Hash ruling = Outcome.DONE.leafHash(Ruling.restart(1).id());
-        var restart = new BlockHeader(1, 0, 1, 1, 1, 0, none, ruling, none, none, none, Optional.of(none));
+        var next = new Roster(1, node.roster.version(), node.roster.seats());
+        var restart = new BlockHeader(1, 0, 1, 1, 1, 0, none, ruling, none, none, none, Optional.of(next.hash()));
         assertThat(restart.isRestart()).isTrue();
         order(1);
         show(restart, 6);
@@ -148,8 +150,9 @@ class CountersignerTest {
 
         show(FIRST, 6);
         syncTheLog();
-        certifier.applied(restart, node.roster);
-        assertThat(node.called).doesNotContain("halt");
+        certifier.applied(restart, next);
+        certify(restart);
+        assertThat(node.called).contains("certify").doesNotContain("halt");
     }
 
     @Test
@@ -175,28 +178,42 @@ class CountersignerTest {
         assertThat(node.called).doesNotContain("halt");
     }
 
+    /** A divergence is mended by a restart, and a halt waits for the operator. */
     @Test
-    void oneThatDisagreesHaltsTheNodeWhichSignsNothingMore() {
+    void oneThatDisagreesSignsNothingMoreAndHasDivergedLikeAnyOther() {
         countersignTheFirst();
         order(2);
         show(header(2, "true"), 6);
         certifier.applied(RIVAL, node.roster);
+        certifier.applied(header(2, "rival"), node.roster);
         syncTheLog();
+        certify(FIRST);
 
         assertThat(signed).containsExactly(messageOf(FIRST));
-        assertThat(node.called).contains("halt");
+        assertThat(node.called).contains("diverged").doesNotContain("halt", "certify");
     }
 
     @Test
-    void alsoAfterARestart() {
+    void aCertificateAgainstWhatItCountersignedHaltsTheNode() {
+        countersignTheFirst();
+        certifier.applied(RIVAL, node.roster);
+        certify(RIVAL);
+
+        assertThat(signed).containsExactly(messageOf(FIRST));
+        assertThat(node.called).contains("halt").doesNotContain("certify");
+    }
+
+    @Test
+    void norDoesItSignAnotherAfterARestart() {
         countersignTheFirst();
         certifier = start(node.lineage, node.notes);
         order(1);
         certifier.applied(RIVAL, node.roster);
         syncTheLog();
+        certify(FIRST);
 
         assertThat(signed).containsExactly(messageOf(FIRST));
-        assertThat(node.called).contains("halt");
+        assertThat(node.called).contains("diverged");
     }
 
     @Test
@@ -240,9 +257,10 @@ class CountersignerTest {
         certifier.tick(true);
         certifier.applied(RIVAL, node.roster);
         syncTheLog();
+        certify(FIRST);
 
         assertThat(signed).isEmpty();
-        assertThat(node.called).contains("halt");
+        assertThat(node.called).contains("diverged");
     }
 
     @Test
@@ -281,6 +299,11 @@ class CountersignerTest {
 
     private void show(BlockHeader header, int signers) {
         certifier.receive(1, new Message.Majority(header, new Certificate(seats(signers), GOOD)));
+    }
+
+    private void certify(BlockHeader header) {
+        certifier.receive(1, new Message.Certified(new CertifiedHeader(header, new Certificate(seats(7), GOOD))));
+        certifier.tick(true);
     }
 
     private static BitSet seats(int count) {
