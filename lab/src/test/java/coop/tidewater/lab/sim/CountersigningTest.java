@@ -112,6 +112,17 @@ class CountersigningTest {
         assertThat(heights.get(12.0)).isGreaterThan(heights.get(11.0));
     }
 
+    /** The graph has stood still without them, so they go on from their disks. */
+    @Test
+    void soDoOverAThirdThatReturnTogether() {
+        Script script = holding(LAGGARDS, 4, 14).during(6, 6.5, new Crash(LAGGARDS, true));
+        Result result = looking(script, 11, 12).run(15);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Mark.STARTS_FROM_DISK)).isGreaterThan(ALL.size());
+        assertThat(heights.get(12.0)).isGreaterThan(heights.get(11.0));
+    }
+
     /** Of thirteen, it reaches five laggards and three others, who are a supermajority with it. Those three could all be lying. */
     @Test
     void aNodeThatStartsDrawsNoStartingLineFromCountersignersLedgers() {
