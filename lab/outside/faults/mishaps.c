@@ -1,5 +1,5 @@
 /*
- * Preloaded into a process, this makes its calls on files under $MISHAP_FOLDER fail, wait or stop the process, and steps its wall clock.
+ * Preloaded into a process, this makes its calls on files under $MISHAP_FOLDER fail, wait or stop the process. It also holds threads, and steps the wall clock.
  * The orders are in the file $MISHAP_ORDERS, which mishaps.js writes while the process runs.
  */
 #define _GNU_SOURCE
@@ -7,17 +7,19 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
-enum { WRITE = 1, SYNC = 2, READ = 4, OPEN = 8, RELINK = 16 };
+enum { WRITE = 1, SYNC = 2, READ = 4, OPEN = 8, RELINK = 16, IDLE = 32 };
 
 static struct {
     int calls, spared, left, error, delay_millis, stops, struck, clock_seconds;
@@ -89,6 +91,24 @@ int open(const char *path, int flags, ...) {
 }
 
 int open64(const char *path, int flags, ...) __attribute__((alias("open")));
+
+static int is_held(void) {
+    char name[16];
+    return is_ordered(IDLE) && prctl(PR_GET_NAME, name) == 0 && strstr(name, orders->path_part);
+}
+
+/* A thread with path_part in its name wakes late from its next wait. There it holds up neither the collector nor whoever wakes it. */
+int pthread_cond_wait(pthread_cond_t *condition, pthread_mutex_t *mutex) {
+    if (!is_held()) {
+        return NEXT(pthread_cond_wait)(condition, mutex);
+    }
+    __sync_fetch_and_add(&orders->struck, 1);
+    pthread_mutex_unlock(mutex);
+    while (is_held()) {
+        usleep(10000);
+    }
+    return pthread_mutex_lock(mutex);
+}
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = NEXT(clock_gettime)(clock, time);

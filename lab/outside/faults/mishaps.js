@@ -4,7 +4,7 @@ import { closeSync, openSync, readFileSync, realpathSync, writeFileSync, writeSy
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 
-export const CALLS = { write: 1, sync: 2, read: 4, open: 8, relink: 16 };
+export const CALLS = { write: 1, sync: 2, read: 4, open: 8, relink: 16, idle: 32 };
 const [STRUCK_AT, CLOCK_AT, PATH_AT, ORDERS_BYTES] = [24, 28, 32, 64];
 const EVER = 2 ** 30;
 
@@ -29,6 +29,11 @@ export class Mishaps {
     this.#write(0, integers(0, spared, times, error, delayMillis, Number(stops), 0));
     this.#write(PATH_AT, Buffer.from(`${pathPart}\0`));
     this.#write(0, integers(calls));
+  }
+
+  /** Until the end, the node goes on gossiping but executes no block. */
+  holdLedger() {
+    this.order({ calls: CALLS.idle, pathPart: 'applier' });
   }
 
   /** Gives the number of calls that were struck. */

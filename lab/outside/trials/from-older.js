@@ -6,7 +6,7 @@ import { trouble as upgrade } from './upgrade.js';
 export { checks } from './upgrade.js';
 
 /** Processes that run keep the old files. */
-async function installThis(federation) {
+export async function installThis(federation) {
   await federation.copyProgram(REPOSITORY, 'next-program');
   renameSync(federation.path('program'), federation.path('old-program'));
   renameSync(federation.path('next-program'), federation.path('program'));
