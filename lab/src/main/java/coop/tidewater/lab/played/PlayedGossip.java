@@ -3,6 +3,7 @@ package coop.tidewater.lab.played;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import java.util.HashMap;
@@ -73,10 +74,22 @@ final class PlayedGossip {
                 }
             }
             case Message.Pull pull -> pull.wants().forEach(want -> graph.serve(node, want));
-            case Message.Status status -> node.send(new Message.Echo(status.token()));
+            case Message.Status status -> {
+                node.pushes = wantsPushes(status);
+                node.send(new Message.Echo(status.token()));
+            }
             case Message.Request request -> donor.execute(() -> serve(node, request));
             default -> {}
         }
+    }
+
+    private boolean wantsPushes(Message.Status status) {
+        return switch (status.listening()) {
+            case YES -> true;
+            case UNLESS_FAR_BEHIND ->
+                ledger.certified().header().height() - status.certifiedHeight() <= 2L * Tuning.CURRENT_LAG_BLOCKS;
+            case NO -> false;
+        };
     }
 
     /** Some may then be carried twice, as among real nodes. */

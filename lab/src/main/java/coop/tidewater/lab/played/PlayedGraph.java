@@ -132,9 +132,9 @@ final class PlayedGraph {
         KeyOmission omission = KeyOmission.of(keys.get(), realHeight);
         CompactEvent pushed =
                 omission.suits(realHeight) ? omission.appliedTo(event, network) : CompactEvent.bare(event);
-        if (checked.isEmpty()) {
+        if (node.pushes && checked.isEmpty()) {
             node.send(pushed);
-        } else {
+        } else if (node.pushes) {
             node.send(pushed, Vouch.of(roster.epoch(), checked));
         }
         add(event, nowMillis);

@@ -20,6 +20,9 @@ final class PlayedNode {
     /** For each creator, the newest slot that this node's events have named. */
     final long[] namedSlots;
 
+    /** As the real node's last status has it. */
+    boolean pushes = true;
+
     private final Queue<Item> forwarded = new ArrayDeque<>();
 
     PlayedNode(int id, NodeKeys keys, Mesh link, int rosterSize) {
