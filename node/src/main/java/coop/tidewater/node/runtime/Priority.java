@@ -19,12 +19,14 @@ import java.util.concurrent.ThreadFactory;
  */
 public enum Priority {
     /** What a round waits for. With no seat to spare all nodes wait for the slowest, and one that falls out of the graph needs seconds to return. */
-    GRAPH(-10),
+    GRAPH(-10, true),
     /** Executing blocks. With the share of any other thread, a node that is behind would stay so. */
-    LEDGER(-7),
-    NORMAL(0),
+    LEDGER(-7, false),
+    /** Short steps on a client's way. It gets the processor sooner than others, and no more of it. */
+    PROMPT(0, true),
+    NORMAL(0, false),
     /** Gets only the time that the others leave. */
-    HUMBLE(10);
+    HUMBLE(10, false);
 
     private static final System.Logger LOG = System.getLogger(Priority.class.getName());
     private static final int PRIO_PROCESS = 0;
@@ -33,8 +35,12 @@ public enum Priority {
     /** From the niceness that the process was started with. Of two threads that are ten steps apart, the nicer gets a tenth. */
     private final int steps;
 
-    Priority(int steps) {
+    /** See {@link TimeSlice}. */
+    private final boolean interrupts;
+
+    Priority(int steps, boolean interrupts) {
         this.steps = steps;
+        this.interrupts = interrupts;
     }
 
     /** A thread would otherwise begin with the priority of whichever thread first gave its pool work. */
@@ -75,13 +81,17 @@ public enum Priority {
         }
         try {
             // To Linux a process's id is that of its first thread, which keeps the niceness that it was started with.
-            int base = (int) function("getpriority", JAVA_INT, JAVA_INT)
-                    .invokeExact(PRIO_PROCESS, (int) ProcessHandle.current().pid());
+            int base = nicenessOf((int) ProcessHandle.current().pid());
             int _ = (int) function("setpriority", JAVA_INT, JAVA_INT, JAVA_INT)
                     .invokeExact(PRIO_PROCESS, thread, base + steps);
+            TimeSlice.set(thread, nicenessOf(thread), interrupts);
         } catch (Throwable refused) {
             LOG.log(WARNING, "could not change a thread's priority: " + refused);
         }
+    }
+
+    private static int nicenessOf(int thread) throws Throwable {
+        return (int) function("getpriority", JAVA_INT, JAVA_INT).invokeExact(PRIO_PROCESS, thread);
     }
 
     private static MethodHandle function(String name, MemoryLayout... parameters) {

@@ -1,6 +1,7 @@
 package coop.tidewater.node.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
 import java.io.IOException;
@@ -41,6 +42,24 @@ class PriorityTest {
         assertThat(nicenessOf("C2 Compiler")).containsOnly(on(Priority.LEDGER, PriorityTest::niceness));
         assertThat(nicenessOf("VM Thread")).containsOnly(on(Priority.GRAPH, PriorityTest::niceness));
         assertThat(niceness()).isEqualTo(before);
+    }
+
+    @Test
+    void onlyThreadsThatOthersWaitForHaveShortSlices() throws Exception {
+        String[] linux = System.getProperty("os.version").split("\\D", -1);
+        assumeTrue(100 * Integer.parseInt(linux[0]) + Integer.parseInt(linux[1]) >= 612);
+
+        for (Priority prompt : List.of(Priority.GRAPH, Priority.PROMPT)) {
+            assertThat(on(prompt, PriorityTest::sliceNanos)).isEqualTo(TimeSlice.SHORT_NANOS);
+            assertThat(on(prompt, () -> on(Priority.NORMAL, PriorityTest::sliceNanos)))
+                    .isEqualTo(sliceNanos());
+        }
+        assertThat(on(Priority.PROMPT, PriorityTest::niceness)).isEqualTo(niceness());
+    }
+
+    private static int sliceNanos() throws IOException {
+        String figures = Files.readString(Path.of("/proc/thread-self/sched"));
+        return Integer.parseInt(figures.replaceAll("(?s).*se\\.slice\\s*:\\s*(\\d+).*", "$1"));
     }
 
     private static List<Integer> nicenessOf(String name) {

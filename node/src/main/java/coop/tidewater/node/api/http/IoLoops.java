@@ -4,6 +4,7 @@ import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.api.session.ClientDoor;
 import coop.tidewater.node.api.session.DoorLoop;
 import coop.tidewater.node.net.Gathering;
+import coop.tidewater.node.runtime.Priority;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
@@ -54,7 +55,7 @@ public final class IoLoops implements AutoCloseable {
                 : NioIoHandler.newFactory(SelectorProvider.provider(), this::newGathering);
         group = new MultiThreadIoEventLoopGroup(
                 Math.clamp(cores / 2, 1, MOST_THREADS),
-                new ThreadPerTaskExecutor(new DefaultThreadFactory("api-io", true)),
+                new ThreadPerTaskExecutor(Priority.PROMPT.of(new DefaultThreadFactory("api-io", true))),
                 IoLoops::dealer,
                 handlers);
         threads = StreamSupport.stream(group.spliterator(), false)
