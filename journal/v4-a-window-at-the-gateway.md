@@ -80,6 +80,9 @@ Half of the time is certificates: about ten a second, at 25 to 60 ms each in Jav
 halve their number, and its gain is within the noise. Keeping the pairing's tables for a set of signers would save a third of that by the profile, but means
 writing the verification's equation here. A gateway whose members each act once also reads and proves each account, which Java does once for a `Member`.
 
+A later profile, of 200 members with 1,000 calls open, gave 41% to certificates and 22% to the collector, at 1.3 ms for each action. The machine had nearly four times as many
+busy threads as cores, so its 394 a second say little. A rate of 2,000 needs 0.5 ms, and has not been shown.
+
 ## Java
 
 The plain call, from four accounts with 2,000 open, real: 8,400 a second at 43 µs each, against 11,400 at 34 before. The new library ran first, on colder

@@ -46,4 +46,6 @@ A short expiry has room for nine bits, so one in 512 other keys is refused too, 
 The mark is an HMAC under the signing key, or operators could test guesses at a sealed reference that is the order's name.
 
 The search begins at the store's newest receipt for that payer, so an ordinary start reads one page. What it finds is stored, since later receipts would hide it from the next start.
-A refusal leaves no line, and an action on its way has none yet. Those two stay limits.
+The port's rates were measured before the rollback journal, which has more syncs in each shared commit, and not since.
+
+A key that was answered with 402 leaves no payment to find, and an action on its way has none yet. Those two stay limits.
