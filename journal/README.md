@@ -352,6 +352,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [First figures](v4-first-figures.md) One node of 300, and four in an overload, against version 3 on a quiet machine
 - [Where the time goes](v4-where-the-time-goes.md) 300 real nodes against the limit, phase by phase, and hosts that are throttled
 - [Which threads get the processor first](v4-thread-priorities.md)
+- [A starved node](v4-a-starved-node.md) Compilers that got no time, threads that woke late, larger batches, and why little cost is left to remove
 - [Signatures](v4-signatures-near-their-limit.md) Two kinds of arithmetic and their proof, forgeries found by lane, lone events, and copies
 - [A window at the gateway](v4-a-window-at-the-gateway.md) Excess waits at the client, in turns between accounts, and only evidence causes a copy
 - [The client API](v4-the-client-api.md) Several I/O threads, one table of classes, copies, handshakes, and what a request costs

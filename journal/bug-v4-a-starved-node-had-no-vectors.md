@@ -10,3 +10,5 @@ most called method first, and drops one that has not been called for 50 ms. The 
 The option moved from the service to `commons node`, with the one for lower thresholds, so that a node has both however it is started. `JavaOptionsTest` holds benchmarks to the same.
 
 Calling the kernels every 30 ms would have kept them in the queue, but at its end.
+
+That was half of the cause. [The other half](v4-a-starved-node.md#the-compilers-starved) showed on the next starved node.
