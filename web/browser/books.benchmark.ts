@@ -12,6 +12,7 @@ import {
   Outbox,
   paidDebtsOf,
   sharesOfSheet,
+  signAction,
   statement,
 } from "../src/index.ts";
 import { found, timer } from "./large-coop.ts";
@@ -19,6 +20,22 @@ import { Network } from "./network.ts";
 import { Person } from "./person.ts";
 
 const FIRST_MEMBER = 4;
+
+/** Each member gives Bob what they have. */
+async function fund(network: Network, members: number): Promise<void> {
+  const { client, key } = network.member("alice");
+  const operation = { kind: "transfer", recipient: 1n, amount: 10n } as const;
+  const sign = (_: unknown, index: number) =>
+    signAction(client.verifier.network, key, {
+      signer: BigInt(FIRST_MEMBER + index),
+      number: 0n,
+      expiry: 0n,
+      operation,
+    });
+  const all = await Promise.all(Array.from({ length: members }, sign));
+  while (all.length > 0) await client.submitAll(all.splice(0, 250));
+  await network.settle();
+}
 
 for (const rows of [10, 5_000]) {
   test(`a sheet of ${rows} rows`, async ({ browser }) => {
@@ -33,9 +50,10 @@ for (const rows of [10, 5_000]) {
     );
     const buffer = Buffer.from(`account,name,hours\n${lines.join("")}`);
     writeFileSync(file, buffer);
-    const total = 10 * rows;
+    const total = 4 * rows;
     try {
       await found(network, rows);
+      await fund(network, rows);
       await command("balance bob");
       await command(`schedule add FILE --share ${total} --run Later --on 2099-01-01 --as bob`);
       await command("schedule list bob");

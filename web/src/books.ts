@@ -1,11 +1,13 @@
 /** Which debt each line of a statement paid. Java's `PaidDebt` is its twin. */
 import { monthOf } from "./access.ts";
+import { BATCH_ROWS } from "./actions.ts";
 import { claimCodeIn } from "./claims.ts";
 import type { Client } from "./client.ts";
 import type { Trying } from "./failover.ts";
 import { changeOf, type Line } from "./lines.ts";
 import type { AnyEntry } from "./receipts.ts";
 import { entryAt, type Statement } from "./statement.ts";
+import { MAX_VARINT } from "./wire.ts";
 
 const READS_AT_ONCE = 16;
 
@@ -30,10 +32,8 @@ export function paidDebtOf(entry: AnyEntry, line: Line): PaidDebt | undefined {
 
 /** By position. It fetches and verifies the entry of each line that could have paid a debt. */
 export async function paidDebtsOf(client: Client, { rows }: Statement, trying: Trying = {}) {
-  const left = rows
-    .map(({ line }) => line)
-    .filter((line) => changeOf(line) !== 0n && line.reference)
-    .values();
+  const named = rows.map(({ line }) => line).filter((line) => changeOf(line) !== 0n && line.reference);
+  const left = (await withoutOwnRows(client, named, trying)).values();
   const debts = new Map<bigint, PaidDebt>();
   const lane = async () => {
     for (const line of left) {
@@ -43,4 +43,20 @@ export async function paidDebtsOf(client: Client, { rows }: Statement, trying: T
   };
   await Promise.all(Array.from({ length: READS_AT_ONCE }, lane));
   return debts;
+}
+
+/** Rows name no debt, and one row's entry says where its batch begins. So a payer's run takes two reads for each batch. */
+async function withoutOwnRows(client: Client, newestFirst: readonly Line[], trying: Trying): Promise<Line[]> {
+  const others = [];
+  let [previous, first] = [-1n, MAX_VARINT];
+  for (const line of newestFirst) {
+    const { position } = line;
+    if (line.number === undefined && line.flow === "paid") {
+      const entry = position < first && position + 1n === previous && (await entryAt(client, position, trying));
+      if (entry && "payment" in entry) first = position - (BigInt(entry.payment.row) % BigInt(BATCH_ROWS));
+      previous = position;
+    }
+    if (position < first) others.push(line);
+  }
+  return others;
 }

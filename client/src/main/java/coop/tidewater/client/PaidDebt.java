@@ -3,6 +3,8 @@ package coop.tidewater.client;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Payment;
+import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.action.Transaction;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.Debt;
@@ -10,6 +12,7 @@ import coop.tidewater.protocol.statement.StatementLine;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -38,9 +41,43 @@ public record PaidDebt(Kind kind, Optional<YearMonth> month) {
 
     /** The statement's lines that are left. It fetches and verifies the entry of each that could have paid a debt, as the stream is read. */
     public static Stream<Line> linesOf(Statement statement, LedgerClient client) {
+        var rows = new OwnRows(client);
         return statement
                 .entries()
-                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, entry -> new Line(entry, debtOf(entry.line(), client))));
+                .map(entry -> Map.entry(entry, rows.isAmongThem(entry.line())))
+                .gather(Gatherers.mapConcurrent(
+                        READS_AT_ONCE,
+                        each -> new Line(
+                                each.getKey(),
+                                each.getValue()
+                                        ? Optional.empty()
+                                        : debtOf(each.getKey().line(), client))));
+    }
+
+    /** Rows name no debt, and one row's entry says where its batch begins. So a payer's run takes two reads for each batch. */
+    private static final class OwnRows {
+        private final LedgerClient client;
+        private long previous = -1;
+        private long first = Long.MAX_VALUE;
+
+        OwnRows(LedgerClient client) {
+            this.client = client;
+        }
+
+        /** For each line, the newest first. It may miss some. */
+        boolean isAmongThem(StatementLine line) {
+            if (line.number() != StatementLine.NOT_SIGNED || line.flow() != StatementLine.Flow.PAID) {
+                return false;
+            }
+            long position = line.position();
+            if (position < first
+                    && position + 1 == previous
+                    && client.entryAt(position).join().transaction() instanceof Payment row) {
+                first = position - row.row() % RunId.BATCH_ROWS;
+            }
+            previous = position;
+            return position >= first;
+        }
     }
 
     private static Optional<PaidDebt> debtOf(StatementLine line, LedgerClient client) {
