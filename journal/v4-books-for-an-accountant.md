@@ -32,7 +32,7 @@ The client first reads its own invoices. Sending all again would also be safe, b
 | A field in the line | Libraries of version 3 could no longer read a landlord's statement, and they read it before they pay |
 | A suffix on the reference, as held rows have | Any payer can write the same text, and the checks for repeats compare references |
 | Replaying payments against the debts | It guesses, once anything is forgiven or a rent has changed |
-| **Reading each line's entry** (chosen) | It costs a read for each line with a reference, so it is an option. The statement's proof does not cover it |
+| **Reading each line's entry** (chosen) | It costs a read for each line with a reference, but for the rows of its own runs, so it is an option. The statement's proof does not cover it |
 
 **The limit.** A run's row, an older program's transfer, and one sum for several months give only a reference. The ledger knows which debt they paid, and no outcome says
 so: a row has none of its own. Their columns stay empty. The mirror fills `paid_debts` from its feed, and not for the history that it loads.

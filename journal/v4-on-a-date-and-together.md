@@ -26,4 +26,31 @@ Operations carry the whole schedule, so that what they touch follows from their 
 
 ## What it costs
 
-`npx playwright test books.benchmark.ts --project benchmark` times each interface.
+These are real, from `npx playwright test books.benchmark.ts --project benchmark`, and each ran once or twice. Four private nodes and the client shared two cores with other work, on a machine whose
+load stood between 80 and 150 on 32 cores. The commands had no caches. So compare each with `commons balance`, and not with a quiet machine. The commands stand for the Java library.
+
+| Seconds | 10 rows | 5,000 rows | 5,000 again |
+|---|---|---|---|
+| `commons balance` | 3.0 | 1.7 | 8.8 |
+| `schedule add --share`, for a later day | 8.6 | 8.2 | 14.5 |
+| `schedule list`; `schedule cancel` | 5.9; 5.6 | 3.8; 3.3 | 5.6; 9.6 |
+| `schedule add --share`, sent at once | 7.5 | 5.7 | 16.5 |
+| `statement`; with `--names` | 3.9; 3.9 | 3.5; 4.3 | 8.9; 9.7 |
+| `statement --debts` | 4.6 | **42.4** | 7.2 |
+| `claim invoice FILE --share` | 6.1 | not reached | 28.7 |
+| TypeScript: shares of a sheet | 0.01 | 0.28 | 0.25 |
+| TypeScript: propose, approve and send | 3.5 | 2.2 | 3.9 |
+| TypeScript: the debts of twice as many lines | 1.1 | **57.1** | 2.1 |
+| TypeScript: invoices | 0.7 | not reached | 23.0 |
+| The page: the books of twice as many lines | 0.5 | **over 60** | 2.6 |
+
+The worst gap was an entry's read for every row of the account's own runs. Before the last column, the libraries learnt to skip a batch once one of its rows has shown where it begins.
+Other lines with a reference still take a read each, which was 6 to 8 ms here. The page's schedules and sheets of invoices were not timed, nor was HTTP by itself.
+
+**A plain transfer costs no more.** It touches no tree of a schedule. `LedgerBenchmark run FOLDER 2000 10 0` with `-Dsteady=true` and 100,000 members ran once for each build, side by side.
+The later build has other changes too.
+
+| An action of the everyday mix | 539bf19b3, before schedules | With schedules and books |
+|---|---|---|
+| Processor time on the writer; in all | 9.5 µs; 24.4 µs | 8.9 µs; 23.9 µs |
+| Garbage | 6,908 bytes | 6,794 bytes |

@@ -8,7 +8,7 @@ mint held credits. That was on four real private nodes by the guides, and throug
 | What happened | Cause | Mended by | Test, seen to fail |
 |---|---|---|---|
 | **A payer destroyed a deposit that it had made.** A second held row took the first one's place, so the landlord lost it, and the balances no longer added up to the supply | An escrow lies under a mark of 64 bits, and only "a name is paid once" kept two apart. That goes by another hash of the name. Two names with one mark took 19 s to find on eight cores | A schedule is not sent while an escrow has one of its keys | `SchedulesTest.aNameWithTheSameMarkDoesNotTakeThePlaceOfWhatIsHeld`, with the two names |
-| **The same for runs, in every version.** A run whose name has another's mark replaced its record, so a batch could be paid again. A treasury's key could have paid one batch twice out of an approval, in place of another | The record's key was taken to be free if the name differed | Such a run is refused as *run differs* | `SchedulesTest.aRunWhoseNameHasAnothersMarkDoesNotMakeThatPayableAgain` |
+| **The same for runs.** A run whose name has another's mark replaced its record, so a batch could be paid again. A treasury's key could have paid one batch twice out of an approval, in place of another | The record's key was taken to be free if the name differed | Version 4 refuses such a run as *run differs*. The frozen rules were left as they are | `SchedulesTest.aRunWhoseNameHasAnothersMarkDoesNotMakeThatPayableAgain` |
 | **`--on 2026-02-01`, typed in January 2027, paid at once** | A first day in the past is due | Both libraries refuse to propose a new schedule from before yesterday. One that the ledger has can be repeated | The command's run showed it. `ScheduleCommandsTest` has it |
 | A feed and the node's JSON showed a held row as paid to its recipient, so a till would have handed the goods over | The movement named both parties, and had a flag that older code ignored | Its recipient is the escrow, and JSON says `heldFor` | `SchedulesTest.noEntryShowsHeldCreditsAsPaidToTheirRecipient` (*) |
 | Any member could spend a mirror's allowance, with a long schedule or with 64 lapsed rows for a mirrored account | Rows were charged to their sender, and the mirror returned whatever had lapsed | Rows are charged to their proposer, and a mirror returns only its accounts' own credits | `SchedulesTest.rowsAreChargedToTheirProposerAndNotToWhoeverSendsThem` (*) |
