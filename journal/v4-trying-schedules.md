@@ -37,8 +37,9 @@ Meanwhile `schedule add` and `schedule send` name the row and the invoice. A row
 
 - An officer who approved twice counted once, and a stranger not at all. Another spelling of the name was refused. The treasury's key could neither send early nor pay the same rows as a run.
 - A vote of the old board did not count on the new one, and an approval that was complete outlived the change.
+- Of a swap whose first payer was frozen after approving, neither side was paid.
 - All nodes were killed, and started again on 1 February. Two mirrors with different keys ran, of which one was killed three times. The wages were paid once, two lapsed
   deposits came back once, and a schedule without funds waited. Both mirrors' trial balances, the statements and `audit` agreed.
 - The check from outside now has schedules in its own model, written from the guide. `outside.js run --nodes 4 --seconds 150 --rate 30 --trial schedules` has 24
   members race to send, cancel, release and return, across midnight. It kept every promise through an empty disk, a kill of all nodes, a deaf node, flapping links and a fork bomb.
-  Its payers are members. Treasuries, freezes, quotas and rescues are covered only by the ledger's own tests.
+  Its payers are members, and none is frozen. Full quotas and rescues were not tried on real nodes.
