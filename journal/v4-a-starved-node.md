@@ -50,6 +50,9 @@ The graph's threads, the API's I/O threads and its desk now ask for such slices.
 
 Their running times stayed the same. What that gains a receipt was not measured. The pools of the API and the links' handshakes had inherited the priority of whoever first gave them work, which for the handshakes was the graph's. They now have the usual one.
 
+The links' thread lets its inputs gather for 3 ms among 300 nodes, and the node's own events, shares and certificates waited through that too: by calculation 1.5 ms at each of five steps. What goes to several peers now ends the wait.
+That is a few more wakes in each round. It was not timed.
+
 ## Batches, and who waits for them
 
 - **Other nodes' actions in batches of 1,536** for 768 save 2 to 4%: 4.11, 4.32 and 4.55 µs a signature against 4.21, 4.39 and 4.73, in turn in each of three processes, with the peak's senders. The commit's message says a tenth, which this does not show.

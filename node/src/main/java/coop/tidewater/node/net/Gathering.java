@@ -4,6 +4,7 @@ import io.netty.channel.SelectStrategy;
 import io.netty.util.IntSupplier;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets an event loop's inputs gather for a moment. To wake for one message costs about as much as to handle it, and so
@@ -11,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class Gathering implements SelectStrategy {
     private volatile long periodNanos;
+    private volatile @Nullable Thread loop;
     private long lastTurnNanos = System.nanoTime();
 
     public Gathering(Duration period) {
@@ -21,9 +23,15 @@ public final class Gathering implements SelectStrategy {
         periodNanos = period.toNanos();
     }
 
+    /** Ends the present wait, or the next, for a task that was just given to the loop. */
+    void hurry() {
+        LockSupport.unpark(loop);
+    }
+
     @Override
     public int calculateStrategy(IntSupplier readyNow, boolean hasTasks) throws Exception {
         if (!hasTasks) {
+            loop = Thread.currentThread();
             LockSupport.parkNanos(lastTurnNanos + periodNanos - System.nanoTime());
             lastTurnNanos = System.nanoTime();
         }

@@ -116,6 +116,10 @@ final class PeerSockets implements AutoCloseable {
         gathering.setPeriod(GATHERING_PER_SEAT.multipliedBy(seats));
     }
 
+    void stopGathering() {
+        gathering.hurry();
+    }
+
     Bootstrap calls(Consumer<Channel> equip) {
         return new Bootstrap()
                 .group(loop)

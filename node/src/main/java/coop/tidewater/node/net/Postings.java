@@ -38,6 +38,10 @@ final class Postings {
         return postings.isEmpty();
     }
 
+    boolean hasOneForMany() {
+        return postings.stream().anyMatch(posting -> posting.peers().length > 1);
+    }
+
     void clear() {
         postings.clear();
     }
