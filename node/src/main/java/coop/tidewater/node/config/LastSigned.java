@@ -59,6 +59,11 @@ public final class LastSigned {
     private final Path file;
     private final PublicKey key;
 
+    /** It is there while the file may itself be an old copy. The file's format has no room for that, and older releases must still read it. */
+    private final Path doubt;
+
+    private boolean isInDoubt;
+
     /** Absent if the file is missing, damaged or of another key. That key may then have signed anything. */
     private @Nullable Place place;
 
@@ -66,7 +71,9 @@ public final class LastSigned {
 
     private LastSigned(Path keyFile, PublicKey key) {
         // Named for the key, since a node may still be running on an earlier one when the next is made.
-        this.file = keyFile.resolveSibling(key.toString().substring(0, 8) + ".signed");
+        String name = key.toString().substring(0, 8);
+        this.file = keyFile.resolveSibling(name + ".signed");
+        this.doubt = keyFile.resolveSibling(name + ".restored.signed");
         this.key = key;
     }
 
@@ -77,6 +84,7 @@ public final class LastSigned {
 
     public static LastSigned read(Path keyFile, PublicKey key) throws IOException {
         var record = new LastSigned(keyFile, key);
+        record.isInDoubt = FlatFolders.exists(record.doubt);
         byte[] bytes = FlatFolders.exists(record.file) ? Files.readAllBytes(record.file) : new byte[0];
         try {
             var in = new Decoder(bytes);
@@ -110,8 +118,31 @@ public final class LastSigned {
     /** Whether a log with this as its newest own event holds all that the key has ever shown to anyone. */
     public boolean isCoveredBy(@Nullable Event logged) {
         return place != null
+                && !isInDoubt
                 && !Place.of(logged).isBefore(place)
                 && !Place.of(logged).isRivalOf(place);
+    }
+
+    /** The whole machine may have been put back. No log is taken for current until the key signs again, whatever data folder comes next. */
+    public void doubt() throws IOException {
+        try (var channel = FileChannel.open(doubt, CREATE, WRITE)) {
+            channel.force(true);
+        }
+        syncFolder();
+        isInDoubt = true;
+    }
+
+    /** For whoever declares the data folder new. */
+    public void endDoubt() throws IOException {
+        if (isInDoubt) {
+            Files.deleteIfExists(doubt);
+            syncFolder();
+            isInDoubt = false;
+        }
+    }
+
+    private void syncFolder() throws IOException {
+        FolderDisk.syncFolder(file.toAbsolutePath().resolveSibling("."));
     }
 
     /** Whether the file names that event's slot, or a later one. */
@@ -149,6 +180,7 @@ public final class LastSigned {
         if (place == null || place.isBefore(Place.of(own)) || place.isRivalOf(Place.of(own))) {
             write(Place.of(own));
         }
+        endDoubt();
     }
 
     /** A rescue has given up the node's epochs from this one on. No log covers what is left of the record, until the key signs again. */
@@ -223,7 +255,7 @@ public final class LastSigned {
             channel.truncate(FILE_BYTES).force(false);
         }
         if (place == null) {
-            FolderDisk.syncFolder(file.toAbsolutePath().resolveSibling("."));
+            syncFolder();
         }
         place = next;
     }

@@ -94,6 +94,7 @@ public record NodeFolder(Path path) {
                     + ", which was made with it, is missing. A new node needs new keys, even after a trial");
         }
         try (DataFolder data = DataFolder.open(data(), network, id)) {
+            lastSigned.endDoubt();
             data.declare(DataFolder.Origin.NEW);
         }
     }

@@ -58,6 +58,7 @@ record RescueFinisher(StoppedNode node, RescueFolder folder, Consumer<String> sa
                 && cannotHaveForgotten(plan.restart())
                 && node.lastSigned().hasSignedRestart(node.hashOf(plan.restart()))
                 && !node.lastSigned().hasRunIn(plan.restart().nextEpoch())) {
+            node.lastSigned().endDoubt();
             node.data().declare(DataFolder.Origin.NEW);
         }
         if (holdsRestart) {

@@ -49,6 +49,17 @@ class LastSignedTest {
     }
 
     @Test
+    void onARestoredMachineNoLogIsCurrentUntilTheKeySignsAgain() throws IOException {
+        read().advanceTo(event(1, 5, 0));
+        read().doubt();
+        read().catchUpWith(event(2, 3, 0));
+
+        assertThat(read().isCoveredBy(event(2, 3, 0))).isFalse();
+        read().advanceTo(event(2, 9, 0));
+        assertThat(read().isCoveredBy(event(2, 9, 0))).isTrue();
+    }
+
+    @Test
     void onlyALogThatReachesTheLastSlotIsCurrent() throws IOException {
         assertThat(read().isCoveredBy(null)).isTrue();
         read().advanceTo(event(1, 5, 1));

@@ -60,6 +60,15 @@ class DisasterTest {
                 .isEmpty();
     }
 
+    /** A machine is put back and declared, and before its node has signed, its data folder is put back too. */
+    @Test
+    void aDeclaredRollbackOutlastsTheDataFolder() {
+        Disaster.Result result = Disaster.run(73000092, _ -> {});
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts()).containsKeys("power_lost_and_machine_restored", "power_lost_and_data_restored");
+    }
+
     /** In each a node has coded a period from blocks that only the seats' shards still had, and the run never ended. */
     @Test
     @Tag("long")
