@@ -144,6 +144,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 
 ## Disks and coming back
 
+- [Coming back](v4-coming-back.md) Outlines of blocks, one filler, no checks while far behind, and 48 million missed actions really run
 - [009](009-one-way-back.md) A round number is all that a node needs to resume
 - [011](011-an-event-log-that-tells-a-tear-from-corruption.md) An event log that tells a tear from corruption
 - [060](060-snapshots-are-frozen-checkpoints.md) A snapshot is a frozen checkpoint, fetched in whole pieces

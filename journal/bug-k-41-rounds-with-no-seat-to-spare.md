@@ -22,4 +22,4 @@ With no seat to spare a round needs an event of every survivor, so it lasts as l
 Under seed 1 the slowest ledger is 47 blocks behind when two nodes are paused. Rounds go on, but no block is certified for over 5 s, and the p99 is 11.9 s. Seeds 2 and 3 have 1.0 s.
 No fix was tried. It takes quicker ledgers, or the weaker certificates that [880](880-three-hundred-real-nodes-after-quick-returns.md) rejects.
 
-**Test.** `SlowReturnTest`, expected to fail.
+**Test.** `SlowReturnTest` has that stop of certificates. It passes since countersigning and [the work on returns](v4-coming-back.md).

@@ -1,6 +1,6 @@
 # False outlines cost their sender nothing
 
-**Found** by reading the code of outlines before it was merged, and then shown in the simulator. No answer was wrong, since a filled body is checked by its hash.
+**Found** by reading the code of [outlines](v4-coming-back.md) before it was merged, and then shown in the simulator. No answer was wrong, since a filled body is checked by its hash.
 
 An outline that cannot be filled proves no lie: a forgery among the round's events may have a good action's tag, and the rounds ordered beyond an epoch's last are void. So nobody was blamed, and the node
 asked for the whole block. A liar who answers at once therefore stayed the quickest source. In `OutlinesUnderAttackTest`, two liars of ten flip one bit of each outline that they serve.
