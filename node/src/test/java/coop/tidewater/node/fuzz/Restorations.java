@@ -4,7 +4,13 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.snapshot.Delivery;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.ledger.store.MemoryStore;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.protocol.roster.Seat;
+import coop.tidewater.protocol.state.Change;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -17,9 +23,17 @@ import java.util.stream.Stream;
 final class Restorations {
     private record Waiting(Ledger ledger, PieceId id, byte[] genuine) {}
 
+    private static final SigningKey OPERATOR =
+            SigningKey.fromSeed(Hash.of(new byte[1]).bytes());
+
     /** Only the newest version has every kind of piece. */
-    private static final Ledger DONOR =
-            Specimens.smallLedger(new Roster(0, Specimens.LEDGER.roster().seats()));
+    private static final Ledger DONOR = Specimens.smallLedger(
+            new Roster(
+                    0,
+                    Specimens.LEDGER.roster().seats().stream()
+                            .map(Restorations::withAKnownFirstOperator)
+                            .toList()),
+            Restorations::proposal);
 
     private static final List<Waiting> ALL = IntStream.iterate(0, piecesHeld -> piecesHeld + 1)
             .mapToObj(Restorations::after)
@@ -49,6 +63,18 @@ final class Restorations {
                 throw new AssertionError("a false piece was not seen to be false: " + waiting.id());
             }
         }
+    }
+
+    /** It gives the council a record. The first operator's account follows the one member's. */
+    private static Stream<Action> proposal(Hash network) {
+        var bundle = new Change.Bundle("a reason", List.of(new Change.Issue(0, 1)));
+        return Stream.of(Action.sign(network, 1, OPERATOR, 0, new Operation.Propose(bundle)));
+    }
+
+    private static Seat withAKnownFirstOperator(Seat seat) {
+        return seat.id() == 0
+                ? new Seat(0, seat.nodeKey(), seat.blockKey(), OPERATOR.publicKey(), seat.address())
+                : seat;
     }
 
     private static Optional<Waiting> after(int piecesHeld) {

@@ -88,7 +88,7 @@ final class Specimens {
 
     static final Genesis GENESIS = Genesis.fromBytes(hex(VECTORS.get("genesis")));
     static final Hash NETWORK = GENESIS.hash();
-    static final Ledger LEDGER = smallLedger(GENESIS.roster());
+    static final Ledger LEDGER = smallLedger(GENESIS.roster(), _ -> Stream.empty());
     static final List<Query<?>> QUERIES = List.of(
             new Query.OfAccount(0),
             new Query.OfSpace(0),
@@ -334,7 +334,8 @@ final class Specimens {
         return Action.sign(network, 0, KEY, 3, new Operation.Transfer(1, 5));
     }
 
-    static Ledger smallLedger(Roster roster) {
+    /** @param more the actions that follow the member's own, for a network */
+    static Ledger smallLedger(Roster roster, Function<Hash, Stream<Action>> more) {
         var store = new MemoryStore();
         Genesis genesis;
         try (Founding founding = Founding.inStore(store, 1)) {
@@ -363,7 +364,11 @@ final class Specimens {
         List<Action> payments = LongStream.rangeClosed(1, 10)
                 .mapToObj(i -> Action.sign(genesis.hash(), 0, KEY, 3 * i, others.getOrDefault(i, transfer)))
                 .toList();
-        var event = new CheckedEvent(Hash.ZERO, 0, payments, List.of());
+        var event = new CheckedEvent(
+                Hash.ZERO,
+                0,
+                Stream.concat(payments.stream(), more.apply(genesis.hash())).toList(),
+                List.of());
         // So many blocks make a period.
         for (int round = 0; round < 32; round++) {
             BlockHeader header =
