@@ -423,6 +423,11 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [A quota that began late](v4-a-quota-that-began-late.md) The fault `throttle` let a process run freely until its own thread had started
 - [A pay run into a gap](v4-a-pay-run-into-a-gap.md) After a rescue, one row to a number that was given up threw on every node
 - [Nobody whom a round needs](v4-nobody-whom-a-round-needs.md) After a kill, stalled nodes were shunned and retries made creators seem wasteful
+- [Countersigning](v4-countersigning.md) Certificates need only a majority of the ledgers
+- [A vote for all sources](v4-a-vote-for-all-sources.md) A round sooner while no seat is spare
+- [Trying countersigning, panels and joining first](v4-trying-countersigning.md) Nothing was lost, and two faults cost time
+- [A countersigner stayed halted](bug-v4-a-countersigner-stayed-halted.md) One miscalculation waited for the operator
+- [A stall waited for ledgers](bug-v4-a-stall-waited-for-ledgers.md) Nodes that returned together did not vote first
 - [No early shares](v4-no-early-shares.md) A tenth of a second was not worth three attacks
 - [The cost of an event](v4-the-cost-of-an-event.md) Cache misses among 300 parents, and what is left
 - [Trying the speed work](v4-trying-the-speed-work.md) Fetched blocks under loss of power, junk beside a lagging node, and repeated keys
