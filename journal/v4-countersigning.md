@@ -46,5 +46,5 @@ from 1,177 to 477 at 300 nodes, and from 567 to 363 at 100. A healthy network ne
 
 The monitor once reported that of the prototype. By reading both, **it was the monitor.** The prototype signed only once a sync that it began at the decision had ended. The monitor took its mark when the
 ledger was given the round, which for a laggard is later, and has later events behind it. Above 40 seats a share is held for up to 200 ms for most peers, so it can leave between that mark and its sync.
-The report was not reproduced: the old rule, run beside the new one, never fired in 60 random seeds, which are too small to hold shares. `ShareMonitor` now takes a countersigner's mark at the decision,
+The report was not reproduced: the old rule, run beside the new one, never fired in 60 random seeds, which are too small to hold shares, nor in an unfinished run of 55 nodes. `ShareMonitor` now takes a countersigner's mark at the decision,
 and also demands the note and the majority. The planted bug `countersigning-before-sync` stands for the fault that was feared.
