@@ -436,6 +436,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [bug](bug-v4-a-starved-node-had-no-vectors.md) A starved node checked signatures one by one for good
 - [bug](bug-v4-small-packets-after-any-stall.md) Links got small packets after any stall
 - [bug](bug-v4-one-lane-for-a-storm.md) The generator had one lane for a storm of retries
+- [bug](bug-v4-a-warning-after-the-rehearsal.md) A start could log warnings as its rehearsal ended
 
 ## Bugs
 

@@ -24,7 +24,7 @@ Now the JVM always profiles (`Tier3DelayOn`), and so takes the hottest first. Th
 
 In the first run after, the priorities were set from outside, and the generator was short of time. In the second the node still had too little, and followed blocks: but it kept up, where the one before fell ever further behind.
 
-A cold ledger on one core opened in the same time either way, and replayed 405,000 actions in 8.9 to 9.6 core-seconds before and 8.4 to 9.4 after.
+A cold ledger on one core opened in the same time either way, and replayed 405,000 actions in 8.9 to 9.6 core-seconds before and 8.4 to 9.4 after. With three million members on two cores, four times each, it opened in 4.7 to 5.1 s, and in 4.8 to 5.3 with its compilers ahead.
 
 ## Waking took longer than working
 

@@ -5,6 +5,7 @@ import coop.tidewater.node.api.session.ClientDoor;
 import coop.tidewater.node.api.session.DoorLoop;
 import coop.tidewater.node.net.Gathering;
 import coop.tidewater.node.runtime.Priority;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
@@ -107,6 +108,14 @@ public final class IoLoops implements AutoCloseable {
             loop.thread()
                     .post(() ->
                             gathering.setPeriod(loop.takeRequestCount() > busyRequests ? BUSY_PERIOD : CALM_PERIOD));
+        }
+    }
+
+    /** A thread that is stopping complains of each connection that it was dealt. So they first take up all that has been accepted. */
+    public void stopAccepting(Channel listener) {
+        if (!group.isShuttingDown()) {
+            listener.close().awaitUninterruptibly(STOP_TIMEOUT.toMillis());
+            group.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly(STOP_TIMEOUT.toMillis()));
         }
     }
 
