@@ -65,3 +65,8 @@ So healthy, the machines are busy and the tail is the throttled tenth: give each
 
 Nothing was given up, and no answer was wrong. In `crashes.json` six of the eight final checks ended and found nothing, and the generator was a bottleneck in the storm of retries. With ten million members no check ended in
 its 60 s. The machines cost 349 core-hours.
+
+## The second table
+
+**The questions,** written before the run. Countersigning, the vote for all sources, events sized for long rounds, outlines and thread priorities have each been tried only in the simulator or among a few nodes, and the simulator
+had missed the collapse above. Do 201 real nodes now carry the peak? Where does the time go then, and with liars, which version 4 has never met at this size? The machines are as before.
