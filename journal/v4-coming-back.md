@@ -51,6 +51,17 @@ One real node on four cores and 200 Mbit/s, with 299 played peers on four more, 
 - The older posts then came at 12 MB/s. No run waited for all of them.
 - **Not run:** ten million members, a disk without even the founding state, and a paused node.
 
+## Replaying alone
+
+Real: `LedgerBenchmark replay`, 2.26 million actions among two million members, in turn, on three cores that another process also used.
+
+| Thousands a second | | | |
+|---|---|---|---|
+| `876a4b42` | 105 | 108 | 112 |
+| Version 4 | 124 | 141 | 150 |
+
+The medians differ by 1.31 times, which **misses the aim of 1.35**. Both take 32 to 35 core-seconds, so the gain is that of [syncs off the writer](v4-the-ledgers-costs.md), and none of it comes from the changes above.
+
 ## A blackout at 300 simulated nodes
 
 `sim --workload workloads/blackout.json --nodes 300 --client library`, one seed. All 823,915 actions got their receipts, every promise held, and all 300 nodes answered by second 141, 21 s after the last had power again.
@@ -63,4 +74,4 @@ The backlog of 240,000 was gone at 120. That **misses the aim of 10 s** from the
 `OutlinesUnderAttackTest` has lagging countersigners meet false outlines, forgeries while no outline comes, a forker with a loss of power, a change of roster, and peers of version 3. No answer was wrong.
 But [a liar's outlines cost it nothing](bug-returns-1-false-outlines-cost-nothing.md). No liar was tried on real processes.
 
-Seeds 74000001 to 74000200 passed, and 17 of them filled outlines. Of the disasters 73000001 to 73000168 one failed, by [an older fault](bug-returns-2-a-declared-rollback-forgotten.md).
+Seeds 74000001 to 74000260 passed, and 17 of the first 200 filled outlines. Of the disasters 73000001 to 73000208 one failed, by [an older fault](bug-returns-2-a-declared-rollback-forgotten.md).
