@@ -428,6 +428,9 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [Trying countersigning, panels and joining first](v4-trying-countersigning.md) Nothing was lost, and two faults cost time
 - [A countersigner stayed halted](bug-v4-a-countersigner-stayed-halted.md) One miscalculation waited for the operator
 - [A stall waited for ledgers](bug-v4-a-stall-waited-for-ledgers.md) Nodes that returned together did not vote first
+- [Throttled hosts](v4-throttled-hosts.md) The simulator's third kind of host, and what it was fitted to
+- [Long rounds](v4-long-rounds.md) With 201 up, events were sized for rounds half as long as they were
+- [A needed node comes back](v4-a-needed-node-comes-back.md) Nine seconds of a freeze were round trips and timers, and three are left
 - [No early shares](v4-no-early-shares.md) A tenth of a second was not worth three attacks
 - [The cost of an event](v4-the-cost-of-an-event.md) Cache misses among 300 parents, and what is left
 - [Trying the speed work](v4-trying-the-speed-work.md) Fetched blocks under loss of power, junk beside a lagging node, and repeated keys

@@ -2,6 +2,7 @@ package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.CHAIN_EVENTS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.host.Clock;
@@ -11,44 +12,67 @@ import coop.tidewater.replica.wire.EventRequest;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
- * The way back into the graph for a distant node that its peers are waiting for. Parents are found a round at a time, and the whole
- * depth would take a minute of round trips. So it asks for each creator's chain, many rounds at once.
+ * The way back into the graph for a node that its peers are waiting for. Parents are found a round at a time, and the whole depth
+ * would take seconds of round trips, or a minute from afar. So it asks for each creator's chain, many rounds at once.
  */
 final class ChainPulls {
-    private record Asked(long round, long dueMillis) {}
+    /** It is overdue once nothing at all comes any more, or else in the end. */
+    private record Asked(long round, long dueMillis, long lastMillis) {}
 
     private final Peers peers;
     private final Clock clock;
+    private final Predicate<Peer> isInTheGraph;
     private final BiConsumer<Peer, EventRequest> ask;
     private final Map<Integer, Asked> byCreator = new HashMap<>();
+    private long arrivedMillis;
 
-    ChainPulls(Peers peers, Clock clock, BiConsumer<Peer, EventRequest> ask) {
+    /** @param isInTheGraph whether a peer has lately made an event, and so holds the others' */
+    ChainPulls(Peers peers, Clock clock, Predicate<Peer> isInTheGraph, BiConsumer<Peer, EventRequest> ask) {
         this.peers = peers;
         this.clock = clock;
+        this.isInTheGraph = isInTheGraph;
         this.ask = ask;
     }
 
-    /** Does nothing if a chain that is on its way should bring the event, or if no later event of its creator's waits for it. */
+    void sawAnEventArrive() {
+        arrivedMillis = clock.nowMillis();
+    }
+
+    /** Whether a chain that is on its way should bring the event. Chains come bare. */
+    boolean shouldBring(EventRequest request) {
+        return !request.isExact()
+                && !byCreator.isEmpty()
+                && byCreator.get(Slot.creatorOf(request.packedSlot())) instanceof Asked last
+                && request.round() > last.round - CHAIN_EVENTS
+                && clock.nowMillis() < Math.clamp(arrivedMillis + SWEEP_MILLIS, last.dueMillis, last.lastMillis);
+    }
+
+    /** Does nothing if a chain was asked for lately, or if no later event of its creator's waits for this one. */
     void askDownFrom(MissingEvent missing) {
         int creator = Slot.creatorOf(missing.request.packedSlot());
         long round = missing.request.round();
         if (byCreator.get(creator) instanceof Asked last
                 && round > last.round - CHAIN_EVENTS
-                && clock.nowMillis() < last.dueMillis) {
+                && clock.nowMillis() < last.lastMillis) {
             return;
         }
         BufferedEvent child = missing.waitingDependents()
                 .filter(dependent -> dependent.ref().creator() == creator && dependent.round() > round)
                 .findFirst()
                 .orElse(null);
+        // The known holders are few, and their quotas would not do for all chains.
         if (child != null
                 && peers.choose(
-                                peer -> missing.holders.get(peer.id),
-                                _ -> peers.random().nextDouble())
+                                peers.seated(),
+                                2,
+                                isInTheGraph.or(peer -> missing.holders.get(peer.id)),
+                                Peer::roundTripMillis)
                         instanceof Peer holder) {
-            byCreator.put(creator, new Asked(round, clock.nowMillis() + 2 * holder.roundTripMillis() + SLOW_MILLIS));
+            long backMillis = clock.nowMillis() + 2 * holder.roundTripMillis();
+            byCreator.put(creator, new Asked(round, backMillis + SWEEP_MILLIS, backMillis + SLOW_MILLIS));
             ask.accept(holder, EventRequest.before(child.ref()));
         }
     }

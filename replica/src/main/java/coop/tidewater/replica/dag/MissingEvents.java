@@ -116,7 +116,7 @@ final class MissingEvents {
                 peers,
                 clock);
         fetcher.keepTo(budget);
-        this.chains = new ChainPulls(peers, clock, this::ask);
+        this.chains = new ChainPulls(peers, clock, peer -> buffered.hasAnyBy(roster.creatorOf(peer.id)), this::ask);
     }
 
     void need(EventRequest request, BufferedEvent dependent, boolean isOnItsWay) {
@@ -125,6 +125,16 @@ final class MissingEvents {
         missing.dependents.add(dependent);
         dependent.awaited.add(missing);
         dependent.missing++;
+        if (Slot.creatorOf(request.packedSlot()) == dependent.ref().creator()
+                && ration.isAwaited()
+                && !tips.isWithinReach(request.round())
+                && !tips.isForker(dependent.ref().creator())
+                && copyOf(missing) == null) {
+            chains.askDownFrom(missing);
+            if (chains.shouldBring(request)) {
+                fetcher.cancel(request);
+            }
+        }
         if (request.isExact()) {
             // It may have been waiting already, and those who hold it have then been passed down before.
             withNews.addAll(metBy(dependent.ref()));
@@ -194,7 +204,7 @@ final class MissingEvents {
         long now = clock.nowMillis();
         if (!request.isExact() || buffered.find(request) != null || !needsAPermit.test(request.ref())) {
             barred.remove(missing);
-            if (!fetcher.wants(request) && ration.allows(missing)) {
+            if (!fetcher.wants(request) && !chains.shouldBring(request) && ration.allows(missing)) {
                 fetcher.want(request, delayMillis);
             }
         } else if (tips.isForker(creator)) {
@@ -249,6 +259,7 @@ final class MissingEvents {
 
     /** The event is in the buffer and has begun to wait, for the first time or for other parents than before. */
     void arrived(BufferedEvent event) {
+        chains.sawAnEventArrive();
         for (MissingEvent missing : metBy(event.ref())) {
             if (copyOf(missing) != null) {
                 barred.remove(missing);

@@ -36,6 +36,9 @@ final class ParentResolver {
     /** The names of events just below the floor. Bare events above it still need them. */
     private final SlotTable<EventRef> pruned;
 
+    /** Those of them that this node never held, and for which it has asked an event's parents in full. One such event tells the name to all. */
+    private final SlotTable<Boolean> namesAskedFor;
+
     /** The creators whose compact events have lately failed to match the parents held here, and when the last began to. */
     private final BitSet mismatched = new BitSet();
 
@@ -59,6 +62,7 @@ final class ParentResolver {
         this.clock = clock;
         this.counters = counters;
         this.pruned = new SlotTable<>(roster.size());
+        this.namesAskedFor = new SlotTable<>(roster.size());
     }
 
     /** The event, if its parents are all here. If not, it is set to wait for them. */
@@ -75,6 +79,9 @@ final class ParentResolver {
             if (Slot.roundOf(slot) < floor) {
                 parents[i] = whole == null ? pruned.get(slot) : whole.parents().get(i);
                 areAllKnown &= parents[i] != null;
+                if (whole != null && !tips.isForker(Slot.creatorOf(slot))) {
+                    keepName(whole.parents().get(i));
+                }
             } else {
                 parents[i] = whole == null
                         ? graph.firstRef(slot)
@@ -87,7 +94,10 @@ final class ParentResolver {
         if (absent > 0) {
             if (awaitAbsent(child, parents)) {
                 wantInFullIf(
-                        isAcrossAFork(child) || isAncient(child.oldestParentRound, child) || hasLostAParent(child),
+                        isAcrossAFork(child)
+                                || isAncient(child.oldestParentRound, child)
+                                || hasLostAParent(child)
+                                || (!areAllKnown && isFirstToLackAName(child, parents)),
                         child);
             }
             return null;
@@ -102,6 +112,22 @@ final class ParentResolver {
         }
         wantInFullIf(event == null, child);
         return event;
+    }
+
+    /** To find that out only when its other parents are in would take a round trip for each round above the floor. */
+    private boolean isFirstToLackAName(BufferedEvent child, @Nullable EventRef[] known) {
+        boolean isFirst = false;
+        for (int i = 0; i < known.length; i++) {
+            long slot = child.event.parentSlot(i);
+            if (known[i] == null
+                    && Slot.roundOf(slot) < graph.floor()
+                    && isNameKept(slot)
+                    && namesAskedFor.get(slot) == null) {
+                namesAskedFor.set(slot, true);
+                isFirst = true;
+            }
+        }
+        return isFirst;
     }
 
     /** False if its sender has run out of room. */
@@ -225,9 +251,13 @@ final class ParentResolver {
 
     /** The event is below the floor, or about to be. */
     void keepName(EventRef event) {
-        if (event.round() >= graph.floor() - tips.oldestParentRounds() && pruned.get(event.packedSlot()) == null) {
+        if (isNameKept(event.packedSlot()) && pruned.get(event.packedSlot()) == null) {
             pruned.set(event.packedSlot(), event);
         }
+    }
+
+    private boolean isNameKept(long slot) {
+        return Slot.roundOf(slot) >= graph.floor() - tips.oldestParentRounds();
     }
 
     /** To be called before the graph is pruned to that floor. */
@@ -244,6 +274,7 @@ final class ParentResolver {
 
     void forgetOldNames() {
         pruned.dropBelow(graph.floor() - tips.oldestParentRounds(), _ -> {});
+        namesAskedFor.dropBelow(graph.floor() - tips.oldestParentRounds(), _ -> {});
     }
 
     /**

@@ -53,6 +53,11 @@ final class PullRation {
         return stillMillis >= STUCK_MILLIS;
     }
 
+    /** Whether the peers have left this node's graph behind, and now cannot go on without it. */
+    boolean isAwaited() {
+        return graph.highestRound() < peersRound && stillMillis >= peers.patienceMillis();
+    }
+
     boolean allows(MissingEvent missing) {
         if (!isOfLittleUse(missing.request.round())) {
             return true;
@@ -68,10 +73,10 @@ final class PullRation {
 
     private boolean isOfLittleUse(long round) {
         // The event is likely to stand in the same queue as the echoes, or to have been pruned.
-        if ((peers.link().isCongested() && !arePeersStuck()) || round < peersRound - graph.depth()) {
+        if ((peers.link().isCongested() && !arePeersStuck() && !isAwaited()) || round < peersRound - graph.depth()) {
             return true;
         }
-        if (stillMillis >= MOVING_MILLIS) {
+        if (stillMillis >= MOVING_MILLIS || isAwaited()) {
             return false;
         }
         boolean isInAGap = graph.highestRound() < peersRound && round < peersRound - 1;

@@ -2,7 +2,6 @@ package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.NEEDED_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
-import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static coop.tidewater.replica.Tuning.UNSUBSCRIBED_MILLIS;
 
@@ -54,11 +53,14 @@ public final class Subscription {
         return isOn;
     }
 
-    /** @param certifiedRound the newest that an honest peer has certified */
-    public void sweep(long highestRound, long certifiedRound, Link link) {
+    /**
+     * @param certifiedRound the newest that an honest peer has certified
+     * @param patienceMillis for how long they may stand still before this node is needed
+     */
+    public void sweep(long highestRound, long certifiedRound, Link link, int patienceMillis) {
         stillMillis = certifiedRound > peersRound ? 0 : stillMillis + SWEEP_MILLIS;
         peersRound = Math.max(peersRound, certifiedRound);
-        boolean mayBeNeeded = stillMillis >= STUCK_MILLIS;
+        boolean mayBeNeeded = stillMillis >= patienceMillis;
         boolean isBehind = isOn && link != Link.PROMPT && highestRound < certifiedRound && !mayBeNeeded;
         behindSinceRound = behindMillis == 0 ? certifiedRound : behindSinceRound;
         behindMillis = isBehind ? behindMillis + SWEEP_MILLIS : 0;

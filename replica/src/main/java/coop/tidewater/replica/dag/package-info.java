@@ -7,7 +7,7 @@
  *   ParentResolver             which events their parents are
  *   BufferedEvents             those that wait for parents, in a SlotTable and a Rota
  *   MissingEvents              what they wait for, and who holds it
- *   ChainPulls                 how a distant node that is needed gets many rounds at once
+ *   ChainPulls                 how a node that is needed gets many rounds at once
  *   PullRation                 how little of that is pulled while it would not help
  *   PullBudget                 how much may be asked for in vain
  *   ForkPermits                which forks are taken, and on whose word

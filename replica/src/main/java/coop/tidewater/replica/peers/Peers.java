@@ -2,7 +2,10 @@ package coop.tidewater.replica.peers;
 
 import static coop.tidewater.replica.Tuning.CANDIDATES;
 import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
+import static coop.tidewater.replica.Tuning.MOVING_MILLIS;
 import static coop.tidewater.replica.Tuning.PEERS_PER_NEAR;
+import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Lineage;
@@ -187,6 +190,18 @@ public final class Peers {
 
     public boolean reachSupermajority() {
         return seated.size() + 1 >= roster.supermajority();
+    }
+
+    /**
+     * How long peers may certify nothing before this node takes them to be waiting for it. The fewer seats its links show to be spare,
+     * the sooner. With too few for any round, the fault may well be in its own link.
+     */
+    public int patienceMillis() {
+        int spareSeats = seated.size() + 1 - roster.supermajority();
+        if (spareSeats == 0) {
+            return 0;
+        }
+        return spareSeats > 0 && spareSeats <= roster.size() / SEATS_PER_SPARE ? MOVING_MILLIS : STUCK_MILLIS;
     }
 
     /** As {@link #reachSupermajority}, but for those that have said that they are no witnesses. They may all be as lost as this node. */

@@ -18,6 +18,7 @@ class SubscriptionTest {
     private static final int DEPTH = 20;
 
     private final Subscription subscription = new Subscription(DEPTH);
+    private int patienceMillis = STUCK_MILLIS;
     private long certifiedRound;
 
     @Test
@@ -33,6 +34,15 @@ class SubscriptionTest {
 
         assertThat(millisUntilItChanges(1, 0, CONGESTED)).isEqualTo(STUCK_MILLIS);
         assertThat(millisUntilItChanges(1, 0, CONGESTED)).isEqualTo(NEVER);
+    }
+
+    @Test
+    void withNoSeatToSpareItListensAtOnce() {
+        millisUntilItChanges(1, 1, CONGESTED);
+        patienceMillis = 0;
+
+        assertThat(millisUntilItChanges(1, 1, CONGESTED)).isEqualTo(SWEEP_MILLIS);
+        assertThat(millisUntilItChanges(1, 1, CONGESTED)).isEqualTo(NEVER);
     }
 
     @Test
@@ -62,7 +72,7 @@ class SubscriptionTest {
         int millis = 0;
         for (; subscription.isOn() == wasOn && millis < NEVER; millis += SWEEP_MILLIS) {
             certifiedRound += roundsPerSweep;
-            subscription.sweep(certifiedRound - roundsBehind, certifiedRound, link);
+            subscription.sweep(certifiedRound - roundsBehind, certifiedRound, link, patienceMillis);
         }
         return millis;
     }

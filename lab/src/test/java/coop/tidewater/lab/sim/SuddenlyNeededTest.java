@@ -1,0 +1,61 @@
+package coop.tidewater.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.protocol.event.Event;
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** No event reaches one node for longer than the graph is deep. Then a third of the others are killed. */
+class SuddenlyNeededTest {
+    private static final int NODES = 31;
+    private static final int DEAF = NODES - 1;
+    private static final int KILL_SECOND = 12;
+    private static final int SECONDS = KILL_SECOND + 3;
+
+    private final List<Long> signedRounds = new ArrayList<>();
+    private long certifiedRound;
+
+    @Test
+    void itIsBackWithinTwoSecondsAndSignsNothingInRoundsThatAreOver() {
+        var seconds = new ArrayList<RunRecorder.Second>();
+
+        Result result = new Script(NODES)
+                .withStandIns()
+                .during(4, SECONDS, new Wiretap(DEAF, clock -> new Middleman() {
+                    @Override
+                    public void incoming(int peer, Message message, Channel replica) {
+                        if (!(message instanceof CompactEvent) || clock.nowMillis() >= 1000 * KILL_SECOND) {
+                            replica.pass(peer, message);
+                        }
+                    }
+
+                    @Override
+                    public void logged(Event event) {
+                        if (event.creator() == DEAF && clock.nowMillis() >= 1000 * KILL_SECOND) {
+                            signedRounds.add(event.round());
+                        }
+                    }
+                }))
+                .during(
+                        KILL_SECOND,
+                        SECONDS,
+                        new Moment(world -> certifiedRound =
+                                world.machines().get(DEAF).ledger().certified().round()))
+                .during(
+                        KILL_SECOND,
+                        SECONDS,
+                        new SimFault.Crash(IntStream.range(0, NODES / 3).boxed().toList(), false))
+                .run(SECONDS, seconds::add);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(seconds.get(KILL_SECOND + 1).round())
+                .isGreaterThan(seconds.get(KILL_SECOND - 1).round() + 3);
+        assertThat(signedRounds).isNotEmpty().allMatch(round -> round >= certifiedRound);
+    }
+}
