@@ -42,7 +42,7 @@ class ForgedCertificatesTest {
                                 changes -> changes.stream()
                                         .map(this::toTheLiarsRoster)
                                         .toList())))
-                .during(9.9, 16, new Wiretap(RETURNER, _ -> liarFirst(Message.AskEpochs.class)))
+                .during(9.9, 16, new Wiretap(RETURNER, _ -> liarAloneNamesItsEpoch()))
                 .run(16);
         assertThat(forgeriesDelivered).isPositive();
         assertThat(result.violations()).isEmpty();
@@ -101,6 +101,19 @@ class ForgedCertificatesTest {
                 }
                 if (!Answers.isTo(kind, message) || forgeriesDelivered > 0) {
                     replica.pass(peer, message);
+                }
+            }
+        };
+    }
+
+    /** One peer at a time is asked for changes of roster, by lot among those that are known to be ahead. */
+    private Middleman liarAloneNamesItsEpoch() {
+        Middleman network = liarFirst(Message.AskEpochs.class);
+        return new Middleman() {
+            @Override
+            public void incoming(int peer, Message message, Channel replica) {
+                if (peer == LIAR || forgeriesDelivered > 0 || !(message instanceof Message.Status)) {
+                    network.incoming(peer, message, replica);
                 }
             }
         };
