@@ -171,8 +171,7 @@ public final class Node implements AutoCloseable {
         Recovery recovery = reading.get();
         keep(recovery.disk());
         stopwatch.lap("event log");
-        // Only now, since the log is what a vote waits for, and both would take every core.
-        var opening = keep(new LedgerOpening(ledger, mayJoinFirst, platform, stopwatch));
+        var opening = new LedgerOpening(ledger, mayJoinFirst);
         Head head = opening.head(recovery);
         Recovery.requireCertified(head, ledger);
         stopwatch.lap("head");
@@ -280,7 +279,7 @@ public final class Node implements AutoCloseable {
         loop.visitOften(
                 core -> spill.prunedBelow(core.roster().epoch(), core.graph().floor()));
         connections.join();
-        opening.await();
+        opening.finish();
         stopwatch.lap("state");
         connections.serve();
         gate.open();

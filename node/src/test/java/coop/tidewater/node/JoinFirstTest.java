@@ -3,11 +3,15 @@ package coop.tidewater.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.ledger.Cadence;
+import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.Run;
+import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
+import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.replica.Effects;
@@ -19,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,20 +122,29 @@ class JoinFirstTest {
         }
     }
 
+    private Ledger slowToLoad(Genesis genesis, Store store) {
+        var isFirstLoad = new AtomicBoolean(true);
+        var slow = (Store) Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("scan")
+                            && arguments[0] == Table.SPACES
+                            && isFirstLoad.getAndSet(false)) {
+                        loadsBegun.release();
+                        mayLoad.join();
+                    }
+                    return method.invoke(store, arguments);
+                });
+        return Ledger.unloaded(genesis, slow, Runnable::run, Cadence.STANDARD, Ledger.KEEP_ALL_HISTORY);
+    }
+
     private void start() throws InterruptedException {
         Platform real = Platform.system(config);
         var slow = (Platform) Proxy.newProxyInstance(
-                Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("begin") && arguments[0].equals("ledger-loader")) {
-                        var load = (Platform.DiskTask<?>) arguments[1];
-                        arguments[1] = (Platform.DiskTask<?>) () -> {
-                            loadsBegun.release();
-                            mayLoad.join();
-                            return load.get();
-                        };
-                    }
-                    return method.invoke(real, arguments);
-                });
+                Platform.class.getClassLoader(),
+                new Class<?>[] {Platform.class},
+                (_, method, arguments) -> method.getName().equals("openLedger")
+                        ? slowToLoad((Genesis) arguments[1], RocksStore.open((Path) arguments[3]))
+                        : method.invoke(real, arguments));
         var watching = new Tap() {
             @Override
             public Effects effects(Parts parts) {
