@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class EventLog {
     public static final int SEGMENT_BYTES = 8 << 20;
 
+    /** A start hashes every event of every segment, and under a light load 45,000 would fit into one. Among 300 these take 1.5 s to come. */
+    static final int SEGMENT_EVENTS = 4096;
+
     private static final System.Logger LOG = System.getLogger(EventLog.class.getName());
     /** Of one node's events. */
     public static final Comparator<Event> CHAIN_ORDER = Comparator.comparingLong(Event::epoch)
@@ -49,6 +52,7 @@ public final class EventLog {
         final long file;
         long highestEpoch = -1;
         long highestRound;
+        int events;
 
         Segment(long file) {
             this.file = file;
@@ -135,7 +139,7 @@ public final class EventLog {
     }
 
     private void endSegmentIfFull() throws IOException {
-        if (syncedBytes + unsynced.size() >= segmentBytes) {
+        if (syncedBytes + unsynced.size() >= segmentBytes || segments.getLast().events >= SEGMENT_EVENTS) {
             sync();
             beginSegment();
         }
@@ -186,6 +190,7 @@ public final class EventLog {
 
     private void track(Event event, Kind kind) {
         keepFor(event.epoch(), event.round());
+        segments.getLast().events++;
         if (kind != Kind.OTHERS) {
             firstOwnEpoch = Math.min(firstOwnEpoch, event.epoch());
         }

@@ -52,7 +52,8 @@ public final class Warmup {
 
     /**
      * A node that was stopped under load falls further behind with every moment. It keeps its cores for opening, and needs no rehearsal,
-     * since catching up is one. Any other node does it all at once, to be ready for the first load.
+     * since catching up is one. Any other node does it all, to be ready for the first load: at once, or as soon as it has joined the graph
+     * if it has a log to go on from.
      */
     public void suit(List<Event> logged, Optional<NodeConfig.Tls> tls) {
         if (Runtime.getRuntime().maxMemory() < HEAP_BYTES_FOR_A_PEAK || IS_PROCESS_WARM.getAndSet(true)) {
@@ -64,7 +65,7 @@ public final class Warmup {
             rehearsal = new CompletableFuture<Boolean>()
                     .completeOnTimeout(false, MOST_WAIT.toMillis(), TimeUnit.MILLISECONDS);
         }
-        var _ = (isInAHurry ? opening : loading).thenRun(() -> {
+        var _ = (logged.isEmpty() ? loading : opening).thenRun(() -> {
             inTheBackground(Warmup::hurryTheCompilers);
             inTheBackground(() -> HeapToucher.ofThisProcess().ifPresent(heap -> heap.touch(opening::isDone)));
             if (!isInAHurry) {

@@ -119,6 +119,18 @@ class EventLogTest {
     }
 
     @Test
+    void smallEventsAreTrimmedLongBeforeTheyFillASegment() throws IOException {
+        int rounds = EventLog.SEGMENT_EVENTS;
+        List<Event> events = graph(3, rounds);
+        EventLog log = EventLog.open(disk, Hash.ZERO, EventLog.SEGMENT_BYTES, random, recovered::add);
+        write(log, events);
+        log.trim(events.getLast().epoch(), rounds - 20);
+
+        open(disk);
+        assertThat(recovered).hasSizeLessThan(2 * EventLog.SEGMENT_EVENTS).endsWith(events.getLast());
+    }
+
+    @Test
     void aNoteIsKeptForAsLongAsItsEventsRound() throws IOException {
         List<Event> events = graph(4, 100);
         var early = new Note(Note.Kind.BACKED, 0, events.getFirst().ref(), 0, 0);
