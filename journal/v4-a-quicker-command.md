@@ -18,7 +18,7 @@ Processor seconds, medians of three, against four real nodes on a crowded machin
 
 Some of the payments were refused as repeats after reading the account, so that column is rough.
 
-**No option of the JVM is kept yet.** The quick compiler alone would meet the aim for `balance`, but the same commands read sheets of
+**No option of the JVM was kept at first;** [both are now](v4-a-quick-start.md). The quick compiler alone would meet the aim for `balance`, but the same commands read sheets of
 10,000 rows and verify long statements, and that was not timed under it. Higher thresholds keep the full compiler, but lengthened
 the wait by a tenth. I had expected most from the cache. It takes 8 s to make and 37 MB, needs a running network to train on, and leaves out
 picocli, whose classes are too old for it. It belongs with the node's own cache, from one training run.
