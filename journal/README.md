@@ -361,6 +361,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [Trying rents](v4-trying-rents.md) A model of days, a held rent that could not be confirmed, and rents in JSON
 - [A quick start](v4-a-quick-start.md) Voting before the state loads, caches, the full size as far as it fits, and why there is no image of the cells
 - [bug](bug-v4-a-damaged-cache-stopped-every-start.md) A damaged cache stopped every start
+- [bug](bug-v4-a-flipped-bit-in-an-old-founding-post.md) A flipped bit in an old founding post cost a running node its ledger
 - [A quicker command](v4-a-quicker-command.md) A second name set up every subcommand, and what caches and compilers gain
 - [Operation](v4-faults-in-operation.md) A stuck log, redialling, a small MTU, BBR, disks, memory limits, and jblst
 - [bug](v4-a-coder-that-waited-in-real-time.md) Disasters never ended, since a coder waited for peers in real time; and so did a node that stopped

@@ -157,6 +157,21 @@ class FoundingCopyTest {
                 .matches(failure -> !failure.isDamage());
     }
 
+    /** A running node that came upon it would give its ledger up, and every founder may have the same copy. */
+    @Test
+    void aCopyWithAFlippedBitInAnOldPostIsNotTakenIn() throws IOException {
+        Path file = founded.resolve("post_bodies-%016x.sst".formatted(0));
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
+
+        try (RocksStore store = RocksStore.open(data)) {
+            assertThatExceptionOfType(StoreException.class)
+                    .isThrownBy(() -> store.foundFrom(new FoundingFiles(founded)))
+                    .matches(StoreException::isDamage);
+        }
+    }
+
     /** Nobody fetches a page that is released, and no archive may have it. */
     @Test
     void andGivesTheRestOfThatPageOnceItIsReleased() throws IOException {

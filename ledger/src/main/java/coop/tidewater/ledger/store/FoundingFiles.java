@@ -40,6 +40,10 @@ public record FoundingFiles(Path folder) {
         if (of(Table.CHECKPOINT).isEmpty()) {
             throw StoreException.damaged(folder + " does not hold a whole founding state");
         }
+        // Most posts are hashed only later. Damage found then would cost every node with this copy its ledger, all at
+        // once.
+        Stream.concat(of(Table.POST_PAGES).stream(), of(Table.POST_BODIES).stream()).toList().parallelStream()
+                .forEach(SortedFile::requireSound);
     }
 
     /** Links a table's files into another folder, or copies them if it is on another file system. */

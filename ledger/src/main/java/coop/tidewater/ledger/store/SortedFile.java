@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileWriter;
 
 /** Writes and syncs one of RocksDB's sorted files. */
@@ -33,6 +34,17 @@ final class SortedFile {
             writer.finish();
         } catch (RocksDBException e) {
             throw new StoreException("cannot write " + file, e);
+        }
+    }
+
+    /** Reads all of it, for its blocks' checksums. */
+    static void requireSound(Path file) {
+        try (var options = RocksOptions.ofSortedFiles();
+                var reader = new SstFileReader(options)) {
+            reader.open(file.toString());
+            reader.verifyChecksum();
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot read " + file, e);
         }
     }
 }
