@@ -100,7 +100,13 @@ export class Network {
   }
 
   signal(node: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT"): void {
-    process.kill(this.#processIds[node] as number, signal);
+    try {
+      process.kill(this.#processIds[node] as number, signal);
+    } catch (cause) {
+      const up = this.#up?.signalCode ?? this.#up?.exitCode ?? "running";
+      const log = readFileSync(join(this.folder, `node${node}`, "node.log"), "utf8").slice(-2_000);
+      throw new Error(`node ${node} is gone (commons up: ${up}). Its log ends:\n${log}`, { cause });
+    }
     if (signal === "SIGSTOP") this.#paused.add(node);
     else this.#paused.delete(node);
   }
@@ -117,10 +123,13 @@ export class Network {
 
   async stop(): Promise<void> {
     this.stopping.abort();
-    for (const node of this.#paused) this.signal(node, "SIGCONT");
-    if (this.#up?.kill()) await once(this.#up, "exit");
-    this.#stopped.abort();
-    rmSync(this.folder, { recursive: true, force: true, maxRetries: 5 });
+    try {
+      for (const node of this.#paused) this.signal(node, "SIGCONT");
+    } finally {
+      if (this.#up?.kill()) await once(this.#up, "exit");
+      this.#stopped.abort();
+      rmSync(this.folder, { recursive: true, force: true, maxRetries: 5 });
+    }
   }
 
   keyFile(name: string): string {
