@@ -61,18 +61,25 @@ class FirstSenderTest {
 
     private static void roundsResumeDespite(Function<Insider, Middleman> lie) {
         var rounds = new ArrayList<Long>();
+        var whileItLied = new Counts();
         Result result = new Script(4)
                 .withDepth(40)
                 .withoutSuspension()
                 .during(DOWN_SECOND, BACK_SECOND, new SimFault.Crash(List.of(SLEEPER), false))
                 .during(STILL_SECOND, HEALED_SECOND, new SimFault.Partition(List.of(SLEEPER), HONEST, false))
                 .during(DOWN_SECOND, SECONDS, new SimFault.Lie(List.of(LIAR), lie::apply))
+                // Afterwards the liar is honest but still shunned, and its own chain may need a poll.
+                .during(
+                        SECONDS,
+                        SECONDS + 1,
+                        new Moment(world -> world.machines().forEach(machine -> whileItLied.add(machine.counts()))))
                 .run(SECONDS, second -> rounds.add(second.round()));
 
         assertThat(result.violations()).isEmpty();
+        assertThat(whileItLied.of(Mark.EVENTS_PULLED)).isPositive();
         assertThat(result.counts().of(Mark.FORKS_TAKEN_AS_CLAIMED)
                         + result.counts().of(Mark.FORKS_TAKEN_AS_BACKED)
-                        + result.counts().of(Mark.TIPS_CONFIRMED))
+                        + whileItLied.of(Mark.TIPS_CONFIRMED))
                 .as("events that needed a claim or a poll")
                 .isZero();
         assertThat(rounds.subList(BACK_SECOND, HEALED_SECOND + 1)).containsOnly(rounds.get(BACK_SECOND));
