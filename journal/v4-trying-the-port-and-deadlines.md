@@ -48,4 +48,4 @@ The mark is an HMAC under the signing key, or operators could test guesses at a 
 The search begins at the store's newest receipt for that payer, so an ordinary start reads one page. What it finds is stored, since later receipts would hide it from the next start.
 The port's rates were measured before the rollback journal, which has more syncs in each shared commit, and not since.
 
-A key that was answered with 402 leaves no payment to find, and an action on its way has none yet. Those two stay limits.
+A key that was answered with 402 leaves no payment to find, and an action on its way has none yet. The first stays a limit, and the second [is mended](bug-v4-a-lost-key-in-flight.md).

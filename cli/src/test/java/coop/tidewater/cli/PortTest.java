@@ -24,9 +24,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -169,8 +171,7 @@ class PortTest {
                 "expired", asked -> asked.request() instanceof Request.Submit ? new byte[0] : network.ask(asked));
         for (var liar : liars.entrySet()) {
             try (var node = new FalseNode(liar.getValue());
-                    var misled = LedgerClient.of(
-                            client.verifier().network(), List.of(Endpoint.parse(node.listen())), Patience.STANDARD);
+                    LedgerClient misled = clientOf(node);
                     var first = serverOf(misled, folder)) {
                 assertThat(new PortCaller(folder, first.port())
                                 .insist("/v1/operations?deadline=5", liar.getKey(), transfer(ALICE, BOB, 1, ""))
@@ -264,6 +265,71 @@ class PortTest {
     }
 
     @Test
+    void aKeyThatWasOnItsWayWhenTheStoreWasLostIsNotPaidAgain(@TempDir Path folder)
+            throws IOException, InterruptedException {
+        long before = balanceOf(ALICE);
+        String body = transfer(ALICE, BOB, 7, "");
+        var held = new CompletableFuture<Request.Tagged>();
+        try (var node = new FalseNode(asked -> {
+                    if (asked.request() instanceof Request.Submit) {
+                        held.complete(asked);
+                        return new byte[0];
+                    }
+                    return network.ask(asked);
+                });
+                LedgerClient delayed = clientOf(node);
+                var first = serverOf(delayed, folder)) {
+            var program = new PortCaller(folder, first.port());
+            Thread.startVirtualThread(new FutureTask<>(
+                    () -> program.send(program.posting("/v1/operations?deadline=25", "in-flight", body))));
+            held.join();
+        }
+        Files.delete(folder.resolve("port.db"));
+        serverOf(client, folder).close();
+
+        try (var second = serverOf(client, folder)) {
+            var program = new PortCaller(folder, second.port());
+            assertThat(program.perform("in-flight", body).toString()).contains("503", "still on its way");
+            network.ask(held.join());
+            assertThat(program.insist("/v1/operations", "in-flight", body).toString())
+                    .contains("409", "paid-before");
+            assertThat(statusOf(program.perform("next", transfer(ALICE, BOB, 1, ", \"reference\": \"Next\""))))
+                    .isEqualTo(200);
+        }
+        assertThat(balanceOf(ALICE)).isEqualTo(before - 8);
+    }
+
+    @Test
+    void aStoreThatLacksAPaidKeyDoesNotCallItUnpaidAtTheDeadline(@TempDir Path folder)
+            throws IOException, InterruptedException {
+        String body = transfer(ALICE, BOB, 6, "");
+        String hurried = "/v1/operations?deadline=5";
+        try (var first = serverOf(client, folder)) {
+            assertThat(statusOf(new PortCaller(folder, first.port()).perform("paid", body)))
+                    .isEqualTo(200);
+        }
+        Files.delete(folder.resolve("port.db"));
+        Map<Path, FalseNode.Script> slow = Map.of(
+                folder,
+                _ -> new byte[0],
+                folder.resolve("wholly lost"),
+                asked -> asked.request() instanceof Request.EntryAt ? new byte[0] : network.ask(asked));
+        for (var each : slow.entrySet()) {
+            try (var node = new FalseNode(each.getValue());
+                    LedgerClient waiting = clientOf(node);
+                    var port = serverOf(waiting, each.getKey())) {
+                var program = new PortCaller(each.getKey(), port.port());
+                assertThat(statusOf(program.send(program.posting(hurried, "paid", body))))
+                        .isEqualTo(503);
+            }
+            try (var port = serverOf(client, each.getKey())) {
+                assertThat(statusOf(new PortCaller(each.getKey(), port.port()).insist(hurried, "paid", body)))
+                        .isEqualTo(409);
+            }
+        }
+    }
+
+    @Test
     void theStoreOfAnotherNetworkIsRefused(@TempDir Path folder) throws IOException {
         serverOf(client, folder).close();
         try (var silent = new FalseNode(_ -> new byte[0]);
@@ -289,6 +355,10 @@ class PortTest {
                     .map(Future::resultNow)
                     .toList();
         }
+    }
+
+    private static LedgerClient clientOf(FalseNode node) {
+        return LedgerClient.of(client.verifier().network(), List.of(Endpoint.parse(node.listen())), Patience.STANDARD);
     }
 
     private static PortServer serverOf(LedgerClient nodes, Path folder) throws IOException {

@@ -16,7 +16,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
@@ -30,6 +32,8 @@ import java.util.function.Supplier;
 public final class KeyedOutbox {
     /** Another device that signs for the same account takes a number now and then. */
     private static final int MOST_DISPLACEMENTS = 5;
+
+    private static final long NOT_YET_KNOWN = -1;
 
     /** Nothing was done, since the key was first used for something else. */
     public static final class KeyTakenException extends RuntimeException {
@@ -114,6 +118,8 @@ public final class KeyedOutbox {
     private Filed begin(String key, Hash request, Supplier<Intention> intent, Optional<Deadline> deadline)
             throws IOException {
         var filed = new Filed(request, Optional.empty(), Optional.empty(), Optional.of(Ending.Never.UNSENT));
+        var payer = new AtomicLong(NOT_YET_KNOWN);
+        var isUnpaid = new AtomicBoolean();
         for (int displacements = 0; ; ) {
             var opening = new AtomicReference<Opening>();
             var mark = new AtomicInteger();
@@ -122,12 +128,17 @@ public final class KeyedOutbox {
                 draft = UnsignedAction.inTime(client, deadline, () -> {
                     Intention meant = intent.get();
                     mark.set(LostKeys.markOf(key, meant.key()));
+                    payer.set(meant.account());
                     lostKeys.requireUnpaid(meant, mark.get());
+                    isUnpaid.set(true);
                     return outbox.draftAnew(meant, numbers, lines, opening::set);
                 });
             } catch (OutboxException e) {
                 if (!(e.reason() instanceof OutboxException.TooLate)) {
                     throw e;
+                }
+                if (!isUnpaid.get() && lostKeys.mayHaveLostAny(payer.get())) {
+                    throw new IOException("there was no time to see whether the statement shows it as paid before", e);
                 }
                 // Or a copy of this request that comes late would pay what its caller was told is unpaid.
                 store.put(key, filed);

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,9 @@ final class LostKeys {
         /** Null until the statement has been searched. */
         @Nullable
         Map<Terms, List<Unfiled>> unfiled;
+
+        /** Set as soon as the search meets one. */
+        volatile boolean hasUnfiled;
 
         final Map<Terms, Map<Integer, List<Marked>>> byMark = new HashMap<>();
     }
@@ -84,16 +88,28 @@ final class LostKeys {
         OfPayer known = payers.computeIfAbsent(payer, _ -> new OfPayer());
         synchronized (known) {
             if (known.unfiled == null) {
-                known.unfiled =
-                        unfiledOf(payer).stream().collect(groupingBy(paid -> new Terms(paid.payee(), paid.amount())));
+                known.unfiled = unfiledOf(payer, () -> known.hasUnfiled = true).stream()
+                        .collect(groupingBy(paid -> new Terms(paid.payee(), paid.amount())));
+                known.hasUnfiled = !known.unfiled.isEmpty();
             }
             return known.unfiled;
         }
     }
 
-    private List<Unfiled> unfiledOf(long payer) throws IOException {
+    /** Whether there is a sign that one of the payer's keys is lost, so that only {@link #requireUnpaid} can call a key unpaid. */
+    boolean mayHaveLostAny(long payer) {
+        OfPayer known = payers.get(payer);
+        return store.lostUntilMillis().isPresent() || (known != null && known.hasUnfiled);
+    }
+
+    private List<Unfiled> unfiledOf(long payer, Runnable whenFound) throws IOException {
         KeyedStore.Extent filed = store.extentOf(payer);
         Reading<Account> present = client.readNewest(new Query.OfAccount(payer)).join();
+        long lostUntilMillis = store.lostUntilMillis().orElse(-1);
+        if (present.block().timeMillis() <= lostUntilMillis) {
+            throw new IOException("the store has lost keys, and a payment of theirs may be still on its way until "
+                    + Instant.ofEpochMilli(lostUntilMillis));
+        }
         long sinceMillis = Math.max(0, present.block().timeMillis() - REMEMBERED.toMillis());
         List<Unfiled> found = Statement.of(client, payer, Statement.Period.ALL, present)
                 .unopenedEntries()
@@ -103,6 +119,7 @@ final class LostKeys {
                 .filter(line -> line.flow() == StatementLine.Flow.PAID
                         && line.number() != StatementLine.NOT_SIGNED
                         && !filed.openNumbers().contains(line.number()))
+                .peek(_ -> whenFound.run())
                 .map(line -> new Unfiled(line.position(), line.timeMillis(), line.counterparty(), line.amount()))
                 .toList();
         return store.addUnfiled(payer, found, sinceMillis);

@@ -38,6 +38,7 @@ import tools.jackson.databind.JsonNode;
 public final class PortServer implements AutoCloseable {
     public static final String TOKEN_FILE = "port.token";
     public static final String STORE_FILE = "port.db";
+    static final String TRACE_FILE = "port.trace";
 
     private static final int MAX_BODY_BYTES = 1 << 20;
     private static final int LEAST_TOKEN_CHARACTERS = 32;

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -39,6 +40,7 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
 
     private static final List<String> SCHEMA = List.of(
             "create table if not exists network (id blob not null)",
+            "create table if not exists writes (id integer primary key, count integer not null)",
             "create table if not exists operations"
                     + " (key text primary key, request blob not null, action blob, opening blob, ending text, receipt blob)",
             "create index if not exists open_operations on operations (ending) where ending is null",
@@ -62,7 +64,12 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
     private final Connection connection;
     private final Map<String, PreparedStatement> prepared = new HashMap<>();
     private final BlockingQueue<Job<?>> jobs = new LinkedBlockingQueue<>();
+    private final StoreTrace trace;
     private final Thread writer;
+
+    /** Of keys, ever. Only the writer uses it. */
+    private long writes;
+
     private boolean isClosed;
 
     SqliteKeys(Path file, Hash network) throws IOException {
@@ -78,6 +85,8 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
                     .executeUpdate();
             isOfNetwork = !rowsOf(with("select * from network where id = ?", network.bytes()), _ -> true)
                     .isEmpty();
+            writes = rowsOf(with("select max(count) from writes"), row -> row.getLong(1))
+                    .getFirst();
             execute("commit");
             if (!isOfNetwork) {
                 connection.close();
@@ -93,7 +102,14 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
         if (!isOfNetwork) {
             throw new IOException(file + " has the payments of another network. Use a folder for each");
         }
+        trace = new StoreTrace(file.resolveSibling(PortServer.TRACE_FILE), writes);
+        writes = trace.writesBefore();
         writer = Thread.ofPlatform().name("port-store").daemon().start(this::serve);
+    }
+
+    @Override
+    public OptionalLong lostUntilMillis() {
+        return trace.lostUntilMillis();
     }
 
     @Override
@@ -115,6 +131,8 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
             ending instanceof Ending.Applied applied ? bytesOf(applied.receipt()::encode) : null
         };
         await(() -> {
+            writes++;
+            trace.note(key, filed);
             if (ending instanceof Ending.Applied(Action action, Receipt receipt)) {
                 with(
                                 "insert into newest_receipts values (?, ?)"
@@ -191,13 +209,20 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
 
     private void serve(List<Job<?>> batch) {
         var answers = new ArrayList<Runnable>();
+        long writesBefore = writes;
         try {
             execute("begin");
             for (Job<?> job : batch) {
                 answers.add(job.run());
             }
+            if (writes > writesBefore) {
+                with("insert or replace into writes values (0, ?)", writes).executeUpdate();
+            }
             execute("commit");
-        } catch (SQLException | RuntimeException e) {
+            if (writes > writesBefore) {
+                trace.save(writes);
+            }
+        } catch (SQLException | IOException | RuntimeException e) {
             rollBack(e);
             batch.forEach(job -> job.result.completeExceptionally(e));
             return;
@@ -278,7 +303,7 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
             isClosed = true;
         }
         writer.interrupt();
-        try {
+        try (trace) {
             writer.join();
             connection.close();
         } catch (SQLException | InterruptedException e) {
