@@ -366,6 +366,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [Operation](v4-faults-in-operation.md) A stuck log, redialling, a small MTU, BBR, disks, memory limits, and jblst
 - [bug](v4-a-coder-that-waited-in-real-time.md) Disasters never ended, since a coder waited for peers in real time; and so did a node that stopped
 - [returns-2](bug-returns-2-a-declared-rollback-forgotten.md) A node signed twice, since `--restored` was noted only in its data folder
+- [bug](bug-v4-three-gaps-in-a-declared-rollback.md) A rescue and version 1's log overlooked that note
 - [returns-1](bug-returns-1-false-outlines-cost-nothing.md) False outlines cost their sender nothing
 - [bug](bug-v4-notifications-came-back-on.md) Notifications came back on after they were turned off
 - [bug](bug-v4-the-later-build-missed-slices.md) The upgrade's test stalled, since its later build did not invert slices

@@ -2,7 +2,7 @@
 // An honest node on an old copy of its machine signs a slot twice, under load, and is suspended. Its operator then takes the seat back
 // by the commands of docs/OPERATING.md, with no vote. It exits with 2 if no rollback led to a conviction.
 import assert from 'node:assert/strict';
-import { mkdtempSync, readFileSync, readdirSync, rmSync } from 'node:fs';
+import { mkdtempSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -40,7 +40,6 @@ const [victim, ...others] = machines;
 const far = others.slice(1 - supermajority(NODES)).map(({ id }) => id);
 const near = others.map(({ id }) => id).filter((id) => !far.includes(id));
 const between = (one, other) => switchboard.cut((from, to) => (one.includes(from) && other.includes(to)) || (other.includes(from) && one.includes(to)));
-const signed = () => readFileSync(victim.path(readdirSync(victim.path('')).find((name) => name.endsWith('.signed'))), 'hex');
 const governance = () => recorder.courier.read('governance');
 
 /** The machine is copied as a split begins. It then signs one more event, which only the near nodes hear. */
@@ -54,13 +53,13 @@ async function rollBackInAStall() {
   await sleep(9_000);
   await victim.kill();
   await victim.rollBack();
-  const restored = signed();
+  const restored = victim.signed;
   const meetNear = between([victim.id], near);
   switchboard.harm('reset', (from, to) => !far.includes(from) || !far.includes(to));
   await sleep(200);
   rejoinVictim();
   victim.start();
-  for (const due = Date.now() + 25_000; signed() === restored && Date.now() < due; ) await sleep(5);
+  for (const due = Date.now() + 25_000; victim.signed === restored && Date.now() < due; ) await sleep(5);
   rejoinNear();
   meetNear();
   await recorder.crowd.probe();

@@ -286,20 +286,49 @@ class RescuePlansTest {
     /** The liar makes out that it is locked on the restart after which the emptied node has signed, before it lost all again. */
     @Test
     void aNodeThatHasForgottenDoesNotBeginTheEpochOfAnEarlierRescueAgain() throws IOException {
+        rescueAndForget(EMPTIED);
+
+        rescueWithTheSamePlanAgain();
+
+        assertThat(takesItsDiskForOriginal(EMPTIED)).isFalse();
+    }
+
+    /** Its file beside the key is from before that rescue too. */
+    @Test
+    void norDoesOneWhoseMachineWasPutBackAndDeclared() throws IOException {
+        rescueAndForget(STALE);
+        node(STALE).lastSigned().doubt();
+
+        rescueWithTheSamePlanAgain();
+
+        assertThat(takesItsDiskForOriginal(STALE)).isFalse();
+    }
+
+    private void rescueAndForget(int signer) throws IOException {
         copy(folder.resolve("net"), folder.resolve("before"));
         endorseAPlanWithoutTheBest();
         each("lock", BUT_THE_BEST);
         Path lock = Files.copy(node(LIAR).data().resolve("rescue-lock"), folder.resolve("kept-lock"));
         Stream.of("sign", "finish").forEach(step -> each(step, BUT_THE_BEST));
-        assertThat(takesItsDiskForOriginal(EMPTIED)).isTrue();
+        assertThat(takesItsDiskForOriginal(signer)).isTrue();
         goBackTo("before");
         Files.copy(lock, node(LIAR).data().resolve("rescue-lock"));
+    }
 
+    private void rescueWithTheSamePlanAgain() throws IOException {
         each("offer", BUT_THE_BEST);
         assertThat(plan(LIAR)).contains("the same one again");
         Stream.of("endorse", "lock", "sign", "finish").forEach(step -> each(step, BUT_THE_BEST));
+    }
 
-        assertThat(takesItsDiskForOriginal(EMPTIED)).isFalse();
+    @Test
+    void butAfterANewPlanItBeginsAtOnce() throws IOException {
+        node(STALE).lastSigned().doubt();
+        endorseAPlanWithoutTheBest();
+
+        Stream.of("lock", "sign", "finish").forEach(step -> each(step, BUT_THE_BEST));
+
+        assertThat(takesItsDiskForOriginal(STALE)).isTrue();
     }
 
     private void goBackTo(String backup) throws IOException {

@@ -468,6 +468,17 @@ class Version1DataTest {
     }
 
     @Test
+    void soDoesOneThatIsPutOnAMachineThatWasDeclaredRestored() throws IOException {
+        Version1Folder old = unpack(Moment.STOPPED);
+        old.node(0).lastSigned().doubt();
+        try (DataFolder data = old.data(0)) {
+            data.carryOver(old.genesis());
+
+            assertThat(diskIsOriginal(old, 0, data)).isFalse();
+        }
+    }
+
+    @Test
     void aDamagedLogGivesWhatIsSoundAndMakesTheFolderAnOldOne() throws IOException {
         Version1Folder old = unpack(Moment.STOPPED);
         try (DataFolder data = old.data(0)) {

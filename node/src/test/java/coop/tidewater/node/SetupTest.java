@@ -2,6 +2,7 @@ package coop.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.DataFolder;
@@ -96,6 +97,21 @@ class SetupTest {
             assertThat(network.awaitExit(0)).isEqualTo(1);
             assertThat(network.outputOf(0)).contains("another node is running").doesNotContain("\tat ");
         }
+    }
+
+    /** As in a folder of keys that takes no new files. Its operator may well try again without the option. */
+    @Test
+    void aRollbackThatCannotBeNotedBesideTheKeyIsStillNotedWithTheData() throws IOException {
+        NodeConfig config = NodeConfig.read(node.configFile());
+        Path note = Path.of(node.lastSigned().file().toString().replace(".signed", ".restored.signed"));
+        Files.createDirectory(note);
+
+        Throwable refusal = catchThrowable(() -> Node.start(config, true));
+
+        try (var data = DataFolder.open(node.data(), config.readGenesis().hash(), 0)) {
+            assertThat(data.origin()).isEqualTo(DataFolder.Origin.RESTORED);
+        }
+        assertThat(refusal).isInstanceOf(SetupException.class).hasMessageContaining("note the rollback in " + note);
     }
 
     /** Nothing else would take an erased text out of it. */

@@ -127,6 +127,8 @@ public final class LastSigned {
     public void doubt() throws IOException {
         try (var channel = FileChannel.open(doubt, CREATE, WRITE)) {
             channel.force(true);
+        } catch (IOException e) {
+            throw SetupException.cannot("note the rollback in " + doubt, e);
         }
         syncFolder();
         isInDoubt = true;
@@ -153,6 +155,7 @@ public final class LastSigned {
     /** As {@link #isCoveredBy}, for a log of version 1. */
     public boolean isCoveredInVersion1By(V1Event logged) {
         return place != null
+                && !isInDoubt
                 && !new Place(logged.epoch(), Hash.ZERO, logged.packedSlot()).isBefore(place)
                 && place.identity.equals(Hash.ZERO);
     }
@@ -210,7 +213,7 @@ public final class LastSigned {
 
     /** Whether the file names the key's last event, and that is of an earlier epoch. After a lock it names none. */
     public boolean hasStoppedBefore(long epoch) {
-        return place != null && !isNew() && place.epoch < epoch;
+        return place != null && !isInDoubt && !isNew() && place.epoch < epoch;
     }
 
     /** To be called before the node locks that restart. It gives up all earlier epochs, so whatever it has signed in those no longer matters. */

@@ -37,8 +37,8 @@ public record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolea
             DataFolder data, LastSigned lastSigned, Hash network, boolean isRestored, Platform platform)
             throws IOException {
         if (isRestored) {
-            lastSigned.doubt();
             data.declare(DataFolder.Origin.RESTORED);
+            lastSigned.doubt();
         }
         try {
             return read(data, lastSigned, network, platform);
