@@ -9,6 +9,8 @@ const JAVA_OPTIONS = '-Xmx256m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC';
 export const nameOf = (account) => `${account}-${String(98 - ((account * 100) % 97)).padStart(2, '0')}`;
 
 export class Folder {
+  /** The federation's folder that holds the release. */
+  release = 'program';
   #federation;
   #name;
 
@@ -28,7 +30,7 @@ export class Folder {
   /** Gives its exit `code`, which is null if `meanwhile` killed it, and what it `said`. */
   async run(words, meanwhile = () => {}) {
     const env = { ...process.env, COMMONS_JAVA_OPTIONS: JAVA_OPTIONS };
-    const command = spawn(this.#federation.path('program/commons'), [...words.map(String), '--dir', this.path('')], { env });
+    const command = spawn(this.#federation.path(this.release, 'commons'), [...words.map(String), '--dir', this.path('')], { env });
     let said = '';
     for (const stream of [command.stdout, command.stderr]) stream.on('data', (data) => (said += data));
     meanwhile(command);

@@ -1,7 +1,9 @@
 // A member pays and reads through the TypeScript library, which needs `npm ci` in web/. It is given a false node first, which passes requests on to a true one and spoils
 // the answers, or gives earlier ones again. What the library returns is held against the final order. Use it with liars among the faults too. In the control there is no false node.
 import { execFile } from 'node:child_process';
+import { mkdtempSync } from 'node:fs';
 import { createServer } from 'node:http';
+import { join } from 'node:path';
 import { buffer } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
@@ -38,9 +40,12 @@ function serveLies(address, trueAddresses, random) {
   }).listen(address.split(':')[1], '127.0.0.1');
 }
 
-export async function loadLibrary(federation) {
-  await promisify(execFile)(`${WEB}/node_modules/.bin/esbuild`, ['src/index.ts', '--bundle', '--format=esm', `--outfile=${federation.path('library.mjs')}`], { cwd: WEB });
-  return import(federation.path('library.mjs'));
+/** Another release's sources are bundled with this one's dependencies. */
+export async function loadLibrary(federation, sources = WEB) {
+  const bundle = join(mkdtempSync(federation.path('library-')), 'index.mjs');
+  const env = { ...process.env, NODE_PATH: `${WEB}/node_modules` };
+  await promisify(execFile)(`${WEB}/node_modules/.bin/esbuild`, ['src/index.ts', '--bundle', '--format=esm', `--outfile=${bundle}`], { cwd: sources, env });
+  return import(bundle);
 }
 
 export async function beside({ federation, recorder: { crowd, council, log }, spareAddress, seed, isControl }, isOver) {
