@@ -1,9 +1,10 @@
 // As many nodes as may be faulty stay out, so that each of the others is needed. Those are then throttled, or their ledgers held, and one of them is struck as well.
-// Every second time the absent come back on empty or old disks, and others leave as soon as they serve. It needs `cc`, and a seed without short epochs.
+// Every second time the absent come back on empty or old disks, and others leave as soon as all serve. It needs `cc`, and a seed without short epochs.
 import { setTimeout as sleep } from 'node:timers/promises';
 import { ofOne as known } from '../faults/faults.js';
 import { equip } from '../faults/mishaps.js';
 import { deck } from '../faults/schedule.js';
+import { Random } from '../random.js';
 import { now } from '../record/log.js';
 import { allServe, countOf, tolerated } from '../trials.js';
 
@@ -31,7 +32,9 @@ export const ofOne = {
 };
 
 export async function trouble(scene) {
-  const { machines, recorder, random, seconds } = scene;
+  const { machines, recorder, seed, seconds } = scene;
+  // Other trials draw from the scene's dice at times of their own.
+  const random = new Random(seed, 'bare quorum');
   const mishaps = await equip(scene);
   const faults = { ...known, 'held ledger': ({ id }) => (mishaps[id].holdLedger(), () => mishaps[id].end()) };
   const [absences, hardships, blows] = [ABSENCES.map((names) => deck(names, random)), deck(HARDSHIPS, random), deck(BLOWS, random)];
@@ -39,7 +42,7 @@ export async function trouble(scene) {
     const heals = await Promise.all(struck.map((machine) => {
       const fault = names.next().value;
       recorder.log.announce('fault', { fault, node: machine.id });
-      return faults[fault](machine, scene);
+      return faults[fault](machine, { ...scene, random });
     }));
     return () => Promise.all(heals.map((heal) => heal()));
   };

@@ -250,6 +250,22 @@ class SchedulesTest {
     }
 
     @Test
+    void anOfficerCancelsWhileTheTreasuryIsLocked() {
+        becomeATreasury();
+        ScheduledBatch wages = single(SHOP, "Wages", 0, 9, new Operation.Transfer(ANN, 30));
+        assertThat(List.of(propose(SHOP, wages), approve(6, SHOP, wages), approve(7, SHOP, wages)))
+                .containsExactly(DONE, APPROVED, DONE);
+        perform(7, new Operation.Vote(SHOP, Motion.HALT));
+        assertThat(send(wages)).isEqualTo(PAYER_LOCKED);
+
+        assertThat(perform(8, new Operation.CancelSchedule(SHOP, wages.schedule())))
+                .isEqualTo(DONE);
+
+        perform(7, new Operation.Vote(SHOP, Motion.WITHDRAW));
+        assertThat(send(wages)).isEqualTo(NO_SUCH_SCHEDULE);
+    }
+
+    @Test
     void aLongListOfTheLongestRowsIsPaidBatchByBatchWithinItsApproval() {
         town.vote(ledger, new Change.Issue(ANN, 1L << 61));
         List<Operation.Transfer> rows = IntStream.range(0, 600)
