@@ -20,9 +20,25 @@ A trace of every event's size and arrival, on [throttled hosts](v4-throttled-hos
 | Room, length and following, in its first form | | 1,810 / 2,982 | | |
 | Room, length, and rates that remember two rounds. Not kept | | 1,851 / 4,030 | | |
 | Room, length, and half of the link for any event. Not kept | | 1,868 / 4,063 | | |
+| **All four, as kept** (and [the next entry](v4-a-needed-node-comes-back.md)'s changes) | 2,621 / 5,734 | | **1,606 / 1,999** | |
 
 Room and length were not measured apart. They raise what a round can hold from about 25,000 actions to 45,000 (calculated), and in the first column they cut the batches declined from 17,829 to 10,496. Behind the freeze, the first
 three changes had the p99 of a second back under 2.5 s two seconds sooner.
+
+**What it costs elsewhere.** With both entries' changes, the 64 waits of `sim --check` rose by 0.6% on average, and all keep their limits. `full-links` fell from 1,012 / 1,565 to 762 / 1,401. Four rose by over 4%: the p99 of `slow-third` with the library
+from 1,221 to 1,278, the healthy p99 of `fork-bomb` from 823 to 872 and of `hoard` from 688 to 766, and **the p99 of `one-busy-node` from 1,909 to 3,031.** That one is probably chance: seeds 4 to 6 had 1,794, 3,408 and 1,827 before, and 1,663, 3,015 and 1,999 after.
+
+No scenario guards these changes, only the mutants' tests. One was tried at 31 nodes, with a third killed, five more delayed by 300 ms and 30,000 actions a second. It gave 6,619 before and 6,849 after. Below 128 seats the payloads of a round
+are limited to 4 MiB in all, which probably bound first.
+
+**Where that leaves the aims.** At 300 simulated nodes with the library, one seed each, without the final audit:
+
+| | p50 / p99 | Aim |
+|---|---|---|
+| `peak --peak-seconds 8 --hosts throttled` | 819 / 1,155 | 700 / 1,000, missed |
+| `third-down --peak-seconds 12 --hosts throttled` | 1,556 / 2,605 | 2,400, missed in the first seconds after the kill. Later ones have 1,600 to 2,100 |
+| The faults of `crashes.json` within 52 s, on throttled hosts. The pause and the slow links then meet nodes that are still catching up | 1,729 / 3,686 | 2,400, missed. The worst seconds have 2,600 with 201 up or nodes returning, 3,800 at the pause and 4,900 when the links slow |
+| `slow-hosts.json`, with its faults for 12 s | 791 / 1,278 | 5,000 |
 
 **Wrong guesses.**
 

@@ -22,5 +22,5 @@ and the longest 122. But a tenth of the hosts kept 40% of the processor for minu
 
 So stalls alone explain little. What makes rounds long is work that grows with the payload, on the slowest host: a long round brings more actions, which make the next one long.
 
-**Where it is still untrue.** Behind a freeze of 3 s it has rounds of 410 ms and carries 60,000 a second, where the real nodes had 705 ms and 33,000. Its nodes compute more than real ones with 201 up (1.6 cores against 0.9).
+**Where it is still untrue.** The healthy peak has 819 / 1,155 ms, for a real 905 / 1,573. Behind a freeze of 3 s it has rounds of 410 ms and carries 60,000 a second, where the real nodes had 705 ms and 33,000. Its nodes compute more than real ones with 201 up (1.6 cores against 0.9).
 It knows no priorities among the threads, and no second node on the same host. The fault `throttle` is of no use for a node that recovers, since a turn keeps the speed at which it began: a turn of the links' thread then lasted ten seconds.
