@@ -1,6 +1,6 @@
 /** What a phone shows without scrolling, and words and terms that must be plain. */
 import { expect } from "@playwright/test";
-import { changeClaim, dayOf, drawRoll, PaymentRun } from "../src/index.ts";
+import { changeClaim, dayOf, drawRoll, PaymentRun, queries } from "../src/index.ts";
 import { test as withNetwork } from "./network.ts";
 import { Person, PHONE } from "./person.ts";
 import { Relay } from "./relay.ts";
@@ -204,4 +204,51 @@ withNetwork("a run that stalls says so, and the treasurer can stop waiting", asy
   await expect(treasury.dialog.getByRole("alert")).toContainText("some or all of it may be paid", { timeout: 10_000 });
   await treasury.press("Cancel");
   await expect(treasury.dialog).toBeHidden();
+});
+
+test("strangers neither push the balance away nor hide a real treasury's vote", async ({ town }) => {
+  const strangers = [];
+  for (let count = 0; count < 9; count++) strangers.push(await town.enrol(10n));
+  const [treasury, ann, ben, crony] = [await town.enrol(), await town.enrol(), await town.enrol(), await town.enrol()];
+  const made = BigInt(Date.now()) / 1000n;
+  const payment = (from: bigint, reference: string) =>
+    ({ kind: "payFrom", treasury: from, recipient: crony.account, amount: 3n, reference, made, left: 0n }) as const;
+  for (const stranger of strangers) {
+    const bill = (place: number) =>
+      changeClaim(stranger.account, "bill", { party: ann.account, name: `No. ${place}`, amount: 1n });
+    await Promise.all(Array.from({ length: 64 }, (_, place) => stranger.act(bill(place))));
+    await stranger.names([ann, crony], 0n);
+    await Promise.all(["One", "Two", "Three"].map((name) => crony.act(payment(stranger.account, name))));
+  }
+  await treasury.names([ann, ben], 0n);
+  await ben.act(payment(treasury.account, "Roof"));
+
+  const anns = await ann.phone();
+  const waiting = anns.card("Waiting for you");
+  await expect(waiting).toContainText("576 new invoices");
+  await anns.look("flooded");
+  expect((await waiting.boundingBox())?.height).toBeLessThan(PHONE.viewport.height);
+  await waiting.getByText("9 more accounts").click();
+  await anns.look("unfolded");
+  await waiting.getByRole("link", { name: "Keep yours in view" }).click();
+  await anns.unfold("Who has named you");
+  await anns.page.getByRole("listitem").filter({ hasText: treasury.number }).getByText("Keep in view").click();
+  await anns.open("Account");
+  await expect(waiting.getByText("Roof")).toBeInViewport();
+});
+
+test("a seat's card stays text, also beside a blank one and a list without a reason", async ({ town }) => {
+  const [name, contact] = ['<img src=x onerror="document.title=1"> שלום', `javascript:alert(1)//${"W".repeat(75)}`];
+  const names = [name, "W".repeat(100), `a${"\u0301".repeat(49)}`, ""];
+  const operators = (await town.steward.client.read(queries.governance())).value?.operators ?? [];
+  for (const [place, { seatId, account }] of operators.entries())
+    await town.network.member(`operator${seatId}`, account).act({ kind: "setCard", name: names[place] ?? "", contact });
+  const budgets = { kind: "scaleBudgets", quota: "memory", percent: 200n } as const;
+  const change = { kind: "bundle", reason: "", parts: [budgets, { ...budgets, quota: "personal" }] } as const;
+  await town.network.member("operator0", operators[0]?.account).act({ kind: "propose", change });
+  const anns = await (await town.enrol()).phone();
+  await anns.open("Network");
+  await expect(anns.page.getByText(name).first()).toBeVisible();
+  await expect(anns.page.locator("q img, q a")).toHaveCount(0);
+  await anns.look("cards");
 });

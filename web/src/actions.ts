@@ -80,7 +80,7 @@ export type SingleChange = Decoded<typeof SingleChange>;
 
 export const Change = union({
   ...singleChanges,
-  bundle: [40, { reason: textOfUpTo(500, "a reason"), parts: list(SingleChange, 64) }],
+  bundle: [40, { reason: textOfUpTo(500, "a reason", 0), parts: list(SingleChange, 64) }],
 });
 export type Change = Decoded<typeof Change>;
 
@@ -221,7 +221,7 @@ const WireOperation = union({
   setPublicAddress: [18, { address: publicAddress }],
   nameProxy: [112, { holder: varint, waitSeconds: varint }],
   rekey: [113, { ...candidate, byNodeKey: Signature, byBlockKey: BlsSignature }],
-  setCard: [114, { name: textOfUpTo(100, "a name"), contact: textOfUpTo(100, "a contact") }],
+  setCard: [114, { name: textOfUpTo(100, "a name", 0), contact: textOfUpTo(100, "a contact", 0) }],
   withdrawApproval: [50, { proposal: varint }],
   move: [51, { address: text }],
   legacyAttest: [40, { held: Reach }],

@@ -34,7 +34,8 @@ const REFRESH_MILLIS = 60_000;
 
 function Wards({ session }: { session: Session }) {
   const { wards, record } = session;
-  const found = useWatched(() => session.wardsInView(), [record?.tree?.hash.join()], REFRESH_MILLIS).value ?? [];
+  const inView = useWatched(() => session.wardsInView(), [record?.tree?.hash.join()], REFRESH_MILLIS).value;
+  const found = [...(inView?.kept ?? []), ...(inView?.found ?? [])];
   return [...new Set([...found.filter((ward) => !wards.isRemoved(ward)), ...wards.all.value])].map((ward) => (
     <Ward key={String(ward)} session={session} account={ward} />
   ));

@@ -110,6 +110,31 @@ async function wardMatters(session: Session, account: bigint): Promise<Matter[]>
   return [...voteMatters(treasury, treasury.record.balance), ...(await allOf([moneyMatters(treasury)]))];
 }
 
+/** Of the accounts that the member does not keep in view, only the first with any matter is unfolded. */
+async function mattersOfWards(session: Session): Promise<Matter[]> {
+  const { kept, found, unread } = await session.wardsInView();
+  const [ofKept, ofFound] = await Promise.all([
+    allOf(kept.map((ward) => wardMatters(session, ward))),
+    Promise.all(found.map((ward) => allOf([wardMatters(session, ward)]))),
+  ]);
+  const [first = [], ...others] = ofFound.filter((matters) => matters.length > 0);
+  const count = others.length + unread;
+  const rest = folded(
+    "further accounts",
+    `${counted(count, "more account")} with you as officer or guardian`,
+    <>
+      {others.flat().map(({ key, view }) => (
+        <div key={key}>{view}</div>
+      ))}
+      <p>
+        Anybody can name you{unread > 0 && `, so the page does not watch ${unread} of them`}.{" "}
+        <a href="#keys">Keep yours in view</a>
+      </p>
+    </>,
+  );
+  return [...ofKept, ...first, ...(count > 0 ? [rest] : [])];
+}
+
 async function pollMatters(session: Session, space: bigint, count: bigint): Promise<Matter[]> {
   const { connection, account } = session;
   const first = count > NEWEST_POLLS ? count - NEWEST_POLLS : 0n;
@@ -159,8 +184,7 @@ export function Waiting(own: Governed) {
   const look = async () => {
     // The view was drawn with an earlier reading.
     const now = session.own ?? own;
-    const ofWards = async () => allOf((await session.wardsInView()).map((ward) => wardMatters(session, ward)));
-    return allOf([ofWards(), moneyMatters(now), spaceMatters(now)]);
+    return allOf([mattersOfWards(session), moneyMatters(now), spaceMatters(now)]);
   };
   const changes = [record.tree?.hash.join(), record.lines.position, record.roles.length, session.receipts];
   const matters = useWatched(look, changes, REFRESH_MILLIS).value;

@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down; and shows the mirror's pushes.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-Te2/3ygkrV1/69dI1nO8746fiyMGWBM9BUJmcMbV6J4=";
+const PAGE_HASH = "sha256-s8CAp5dbl/i4PWkpDeTaab1v7pVDdmzMztSXDarjT2I=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
