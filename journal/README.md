@@ -971,6 +971,7 @@ One entry for each, by its id. Those that are still open are in the README's [kn
 - [A definite answer](v4-a-definite-answer.md) A deadline that needs no clock, and the proof that an action has expired
 - [A port for any language](v4-a-port-for-any-language.md) Idempotency keys at the mirror, and one sync for thousands of payments
 - [Trying the port and deadlines](v4-trying-the-port-and-deadlines.md) A store that has lost keys, and a stall that a new client took for the present
+- [Trying it as a user](v4-trying-as-a-user.md) Readers, shares, a flooded page, a list without a reason, and a rekeying in a stall
 - [bug](bug-v4-a-lost-key-in-flight.md) After the loss of `port.db`, a key was paid twice or called unpaid
 - [What waits comes first](v4-what-waits-comes-first.md) One card for all that needs a member's answer, which strangers cannot flood
 - [JSON from the command](v4-json-from-the-command.md) Each result is told as words and as fields

@@ -29,9 +29,10 @@ expected to fail.
 |---|---|
 | Leave the row out, as a run does | A short list applies wholly or not at all (promise 362) |
 | Pay it as an ordinary row if the invoice is not accepted | An unaccepted invoice that was paid by hand would be paid again |
-| Each row says whether it pays a debt | This is right, and changes the format of a schedule and both libraries' drafts |
+| Each row says whether it pays a debt | An invoice that comes after the proposal, and is paid by its link, would be paid again. A claim does not say who paid it, so that looks the same as a payee's trick. And a creditor could still stop the list, by forgiving |
+| Refuse an invoice that is named like a scheduled row | The refusal confirms a guess at the rows, and an honest creditor cannot bill |
 
-Meanwhile `schedule add` and `schedule send` name the row and the invoice. A row without a reference pays no invoice, so the guide's wages have none.
+So only leaving the row out neither pays twice nor lets a payee stop the rest, and that would narrow the promise. Meanwhile `schedule add` and `schedule send` name the row and the invoice. A row without a reference pays no invoice, so the guide's wages have none.
 
 ## What held
 

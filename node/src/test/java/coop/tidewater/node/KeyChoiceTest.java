@@ -9,6 +9,7 @@ import coop.tidewater.node.config.RetiredKeys;
 import coop.tidewater.node.startup.KeyChoice;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Map;
@@ -23,12 +24,14 @@ class KeyChoiceTest {
     private final Path retired;
     private final Roster beforeTheVote;
     private final Roster afterIt;
+    private final Path configFile;
     private KeyChoice choice;
     private long nowMillis;
 
     KeyChoiceTest(@TempDir Path folder) throws IOException {
         try (var network = new TestNetwork(folder, 4, Map.of())) {
-            NodeConfig config = NodeConfig.read(network.node(0).configFile());
+            configFile = network.node(0).configFile();
+            NodeConfig config = NodeConfig.read(configFile);
             choice = new KeyChoice(config);
             beforeTheVote = config.readGenesis().roster();
             present = config.keyFile();
@@ -117,6 +120,21 @@ class KeyChoiceTest {
         choice = new KeyChoice(choice.config());
 
         assertThat(nextKeys(beforeTheVote, 0)).isEqualTo(retired);
+    }
+
+    @Test
+    void oneThatWasToldToUseTheOldKeysChangesOverTooAndStartsOnceThoseAreDestroyed() throws IOException {
+        Files.writeString(
+                configFile,
+                Files.readString(configFile).replaceAll("(?m)^keys *=.*", "keys = " + retired.getFileName()));
+        choice = new KeyChoice(NodeConfig.read(configFile));
+
+        assertThat(Stream.generate(() -> nextKeys(beforeTheVote, 0)).limit(2)).containsExactly(present, retired);
+        assertThat(nextKeys(beforeTheVote, 3)).isEqualTo(retired);
+        assertThat(nextKeys(afterIt, 0)).isEqualTo(present);
+        assertThat(new RetiredKeys(choice.config().keyFile()).destroyIfReplacedIn(afterIt))
+                .containsExactly(retired);
+        assertThat(NodeConfig.read(configFile).keyFile()).isEqualTo(present);
     }
 
     /** It had joined after the founding, and has lost its ledger. */

@@ -74,7 +74,7 @@ public record NodeConfig(
                 settings.required("id", wholeNumber(0, Seat.MAX_ID)),
                 settings.path("genesis"),
                 settings.optionalPath("founding-state"),
-                settings.path("keys"),
+                RetiredKeys.orPresent(settings.path("keys")),
                 settings.path("data"),
                 settings.required("api", Address::parse),
                 // TLS for clients. It hides their requests, and lets a browser keep a key that scripts cannot read.

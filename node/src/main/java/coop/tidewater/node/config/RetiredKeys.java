@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +19,17 @@ import java.util.stream.Stream;
  */
 public record RetiredKeys(Path keyFile) {
     private static final String SUFFIX = ".retired";
+
+    /** The file of the present keys, if that one has former keys, and else itself. */
+    public static Path presentBeside(Path file) {
+        return file.resolveSibling(
+                String.valueOf(file.getFileName()).replaceFirst("\\.\\p{XDigit}{8}" + Pattern.quote(SUFFIX) + "$", ""));
+    }
+
+    /** A configuration may still name former keys when they have been destroyed. */
+    public static Path orPresent(Path file) {
+        return Files.exists(file) ? file : presentBeside(file);
+    }
 
     /** Makes room for new keys, and gives the file where the present ones wait. */
     public Path retire() throws IOException {

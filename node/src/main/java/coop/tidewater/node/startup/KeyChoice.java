@@ -6,7 +6,6 @@ import coop.tidewater.node.config.RetiredKeys;
 import coop.tidewater.node.config.SetupException;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,7 +15,7 @@ import java.util.Optional;
 /**
  * Which keys a node runs with between the making of new ones and their seating. Its ledger may not have heard of that, and peers answer only
  * the keys that are seated. So a node that stays cut off tries each in turn. But only a process that has itself held the seat goes back to
- * retired keys: after a start, they may be running on another machine.
+ * retired keys, unless its configuration names them: after a start, they may be running on another machine.
  */
 public final class KeyChoice {
     private static final long FIRST_PATIENCE_MILLIS = 10_000;
@@ -42,7 +41,7 @@ public final class KeyChoice {
     }
 
     public NodeConfig config() {
-        return Files.exists(chosen) ? config.withKeyFile(chosen) : config;
+        return config.withKeyFile(RetiredKeys.orPresent(chosen));
     }
 
     /** Whether the node is to start again, with the {@link #config} that it gives from now on. */
@@ -78,10 +77,12 @@ public final class KeyChoice {
     private Optional<Path> otherThan(NodeKeys running, Roster roster, int peers) {
         try {
             boolean isSeated = running.haveASeatIn(roster);
-            if (NodeKeys.read(config.keyFile()).haveASeatIn(roster)) {
-                return isSeated ? Optional.empty() : Optional.of(config.keyFile());
+            Path present = RetiredKeys.presentBeside(config.keyFile());
+            if (NodeKeys.read(present).haveASeatIn(roster)) {
+                return isSeated ? Optional.empty() : Optional.of(present);
             }
-            List<Path> others = (hasHeldTheSeat ? new RetiredKeys(config.keyFile()).all() : List.of(config.keyFile()))
+            List<Path> named = List.of(present, RetiredKeys.orPresent(config.keyFile()));
+            List<Path> others = (hasHeldTheSeat ? new RetiredKeys(present).all() : named)
                     .stream()
                             .filter(file -> !NodeKeys.read(file)
                                     .nodeKey()
