@@ -9,6 +9,7 @@ A model that had written none of them followed the guides, on four private nodes
 | After the loss of `port.db`, a key was paid twice, or called unpaid | [Its own entry](bug-v4-a-lost-key-in-flight.md) | | `PortTest` |
 | **A list of changes without `--reason` could not be read in TypeScript,** and so nor could the council's record that held it. Nor could the removal of a seat's card | The library wanted at least one byte in those texts | It takes empty ones, as the ledger does | `council.test.ts` |
 | **A node lost its seat for good at the moment of its rekeying,** and with one more down the network stopped. It had been restarted with `keys` naming the `*.retired` file, as the guide says | It took that file for its present keys, and never looked beside it | It finds the present ones by that name, changes over, and starts with them once the named file is destroyed | `KeyChoiceTest.oneThatWasToldToUseTheOldKeys…` |
+| A `roster rekey` that was repeated in a stall was told to ask for a vote, though the first had seated its keys | The half-year's limit was checked first | It gets *key in use* | `RekeyingTest.aRepeatIsNotToldToAskForAVote` |
 | Nine strangers' treasuries made "Waiting for you" 3,479 px high on a phone, and hid the real treasury's vote with no word | The eight lowest numbers were all unfolded, and the rest dropped | Only those in view and one more are unfolded. One line counts the others, and leads to *Keep in view* | `first-sight.test.ts` |
 
 For the same mistake as the second, 9,307 random values of 179 types were encoded in Java and read back in TypeScript, once. It refused only stored votes, claims, rents and ballots with values, such as an empty name, that none of the actions had.
@@ -21,4 +22,6 @@ For the same mistake as the second, 9,307 random values of 179 types were encode
 - **`--share`** misread none of 122 variants of a CSV file and a workbook. It refuses, by line and value, weights with a currency, a percentage or a time such as 7:30. A heading such as `Area (m²)` is not known.
 - **300 invoices** by weights, with the command killed midway, were each sent once and added up to the cent. `--debts`, `--names` and PostgreSQL's `paid_debts` agreed on a collected month and one paid ahead.
 - **With no memory left,** a swap was refused whole, and held credits could still be released and returned. An officer's vote from the old board did not count. The trial balance added up.
+- **New keys.** After the fix, the node of the third row changed over, and restarted. A node whose new keys were waiting took part in a rescue with its old ones, and then had the new ones seated.
+- **The package** was installed, installed over itself, removed and purged in a root folder, with no node running. The data folder stayed. Seats' cards with markup, Hebrew and 100 letters stayed text on a phone.
 - Some twenty commands gave valid `--json`. An error of usage gives none, and exits with 2.

@@ -81,6 +81,14 @@ class RekeyingTest {
     }
 
     @Test
+    void aRepeatIsNotToldToAskForAVote() {
+        var rekeying = new Operation.Rekey(keys(6, "new"));
+
+        assertThat(chamber.as(6, rekeying)).isEqualTo(Verdict.DONE);
+        assertThat(chamber.as(6, rekeying)).isEqualTo(Verdict.KEY_IN_USE);
+    }
+
+    @Test
     void oneSeatAMinuteAndEachTwiceAYear() {
         assertThat(rekey(6)).isEqualTo(Verdict.DONE);
         assertThat(rekey(5)).isEqualTo(Verdict.TOO_SOON);

@@ -26,6 +26,9 @@ public record Rekeying(Records records, Council council, long timeMillis) {
         Optional<Seat> old =
                 creator < 0 ? Optional.empty() : Optional.of(governance.roster().seat(creator));
         Optional<Seat> sound = old.filter(seated -> !governance.hasConvicted(seated.nodeKey()));
+        if (sound.equals(Optional.of(seat))) {
+            return Verdict.KEY_IN_USE;
+        }
         Mending mending = records.council().details().mendingOf(seat.id());
         Optional<PublicKey> entitled = sound.isPresent()
                 ? sound.filter(_ -> timeMillis >= mending.nextKeysMillis()).map(Seat::operatorKey)
