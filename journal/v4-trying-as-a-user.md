@@ -25,3 +25,4 @@ For the same mistake as the second, 9,307 random values of 179 types were encode
 - **New keys.** After the fix, the node of the third row changed over, and restarted. A node whose new keys were waiting took part in a rescue with its old ones, and then had the new ones seated.
 - **The package** was installed, installed over itself, removed and purged in a root folder, with no node running. The data folder stayed. Seats' cards with markup, Hebrew and 100 letters stayed text on a phone.
 - Some twenty commands gave valid `--json`. An error of usage gives none, and exits with 2.
+- **`DeadlineTest`'s case of an old block** is as strict as before its change. It fails if no numbers are skipped, and if an action that lapsed early is not signed again.

@@ -36,7 +36,7 @@ public enum Verdict {
     TOO_MANY_SEATS(21, "the roster is full, or the seats are still coding history again after the last change"),
     NO_SUCH_SEAT(22, "no node in the roster has that id"),
     SEAT_TAKEN(23, "a node in the roster already has that id"),
-    KEY_IN_USE(24, "another node in the roster has one of those keys"),
+    KEY_IN_USE(24, "a node in the roster has one of those keys already"),
     KEY_DISGRACED(25, "that node key has signed a fork or a forgery"),
     POSSESSION_UNPROVED(26, "the proof of possession of the node's keys does not hold"),
     SUPPLY_OVERFLOW(27, "there would be more than 2^63 - 1 credits"),
