@@ -1288,7 +1288,8 @@ class RescuePlansTest {
                     .toList()
                     .getLast();
         } finally {
-            running.forEach(Node::close);
+            // In turn, the others could leave the first further behind than an offer's blocks reach.
+            running.parallelStream().forEach(Node::close);
         }
     }
 
