@@ -187,7 +187,7 @@ class FoundingTest {
         assertThat(new MachineChecks(config)
                         .keys(config.readGenesis().roster(), true)
                         .toString())
-                .contains("await the vote", ".retired", "Keep both files");
+                .contains("they await", "the vote on 'roster replace'", ".retired", "Keep both files");
     }
 
     @Test
