@@ -70,3 +70,59 @@ its 60 s. The machines cost 349 core-hours.
 
 **The questions,** written before the run. Countersigning, the vote for all sources, events sized for long rounds, outlines and thread priorities have each been tried only in the simulator or among a few nodes, and the simulator
 had missed the collapse above. Do 201 real nodes now carry the peak? Where does the time go then, and with liars, which version 4 has never met at this size? The machines are as before.
+
+At `b260abcf`, real, one run each, with two million members and 1 GB of state. The hosts were other ones, and as bad: the worst tenth lost 37 to 41% of their processors, and one 61%. The limit is as above.
+
+| ms | `crashes.json`: typical | Slowest 1% | `liars.json`: typical | Slowest 1% |
+|---|---|---|---|---|
+| **The wait** | **1,491** (was 14,221) | **12,780** (was 41,419) | **766** | **2,179** |
+| Times the limit of 184 / 210 | 8.1 | 61 | 4.2 | 10 |
+| in the mempool | 157 | 9,864 | 68 | 522 |
+| ordering | 983 | 6,688 | 467 | 1,121 |
+| applying | 7 | 1,421 | 26 | 534 |
+| certifying | 258 | 1,128 | 128 | 399 |
+| answering | 15 | 543 | 12 | 191 |
+| The first 20 s, healthy at 8,000 a second | 602 | 1,172 | 623 | 1,004 |
+
+| When the nodes had finished | Half | 90% | The last | The last were last for |
+|---|---|---|---|---|
+| Healthy, seconds 4 to 8 of the peak: a node's mean event is ordered, ms | 465 | 569 | 3,270 | a host that kept 40 to 48% |
+| is certified | 611 | 967 | 3,950 | its ledger, mostly on such a host |
+| With 201 up and no backlog: ordered | 1,175 | 1,180 | 2,250 | a throttled host, for which all wait in every round |
+| certified | 1,679 | 1,718 | 9,047 | its own ledger, for which nobody else waits any more |
+| With 60 links slowed: ordered | 1,003 | 4,610 | 19,993 | the fault |
+| The 81 that were restarted and not paused: vote, s | 11 (was 18) | 15 (30) | 35 (47) | not examined |
+| have opened | 14 (9) | 23 (18) | 43 (29) | the state now loads beside the graph |
+| answer clients, within 40 blocks of the others | 40 (86) | 84 (156) | 148 (189) | not examined; the other two faults fell into this time |
+| The 42 that were only paused answer, s after it | 9 | 33 | 65 | likewise |
+
+| What the machines did, % | Computing | In the kernel | Waiting for the disk | Idle | Taken by the host | The replica's thread, ms a second: running, and waiting for a core |
+|---|---|---|---|---|---|---|
+| Healthy, the better 90% | 45 | 19 | 0.3 | 26 | 9 | 354, 162 |
+| Healthy, the worst tenth | 41 | 15 | 0.3 | 7 | **37** | 382, 324 |
+| With 201 up, the better 90% | 35 | 14 | 0.2 | **46** | 5 | 159, 66 |
+| With 201 up, the worst tenth | 31 | 14 | 0.4 | 17 | **38** | 185, 193 |
+
+A median node took 2.0 cores at the healthy peak, and 1.5 with 201 up.
+
+### What changed, and what stands in the way
+
+**201 nodes now carry the peak.** They drained their backlog at 80,000 actions a second, where they had carried 33,000. Rounds then took 389 ms for 705, and certifying 500 for 860. The pause of 60 stopped nothing.
+The changes ran together, so only the simulator says what each gains. `liars.json` meets its 2.5 s, and its rounds were slowest (212 ms) in the seconds after the first forks.
+
+1. **The p99 of `crashes.json` is one freeze of about 8 s, by one node.** Its host kept 61%, which left it about a core. It had dropped out of the graph before the kill, and followed blocks. Then it was the 201st. It pulled
+   some 8,900 events, 36 MB of gossip in the worst 4 s, got 5,800 twice, and shed 301 messages. Its replica's thread ran for only a quarter to two fifths of that time. Meanwhile its ledger went on applying 35,000 to 42,000 actions
+   a second, which nobody needed. The simulator had said 2 to 3 s. Levers, none tried: a needed node stops its ledger and its fetching of blocks until it has voted; a starved node gives up its ledger before it gives up the graph;
+   it votes from the names of events, before their payloads have come. 8 s of 40,000 are 6% of the run's actions, so the freeze must be under about 1.5 s for the p99 to leave it.
+2. **Without the freeze, a bare supermajority is still near 2.5 s at the median:** 0.66 in the mempool, 1.3 ordering and 0.5 certifying, as means of the median node. The machines are half idle. A round waits 166 ms for its last source,
+   beyond the 200 that the nodes want. The nodes wanted the longest allowed, probably since certificates lag by more than 400 ms, which here is no sign of a lagging ledger. That should be tried first.
+3. **Members of throttled nodes wait for that node's ledger:** up to 6.7 s as a node's mean.
+4. **Healthy, the machines are three quarters busy,** and [no piece of the cost is large](v4-a-starved-node.md). Priorities cut the replica's wait for a core by a quarter at most, on other hosts.
+
+Nothing was given up, every receipt was verified, and no runner was a bottleneck. **The final checks did not end,** so the promises that need the final order were not checked at this size.
+
+### What went wrong in the running
+
+The machines cost 539 core-hours, and 190 of them bought nothing. The first timetable left 55 s for the start. Copying the timetable sent the whole build again, and a first start read its founding state for 16 s, so the clients gave up.
+The script then deleted their workload, which I noticed only after a second run without load. So the run with ten million members was dropped, and the checks got 40 and 13 s. Send a timetable by itself, allow 130 s from founding
+to load, and read a client's log before the load begins. The run without load did show 99 nodes restarting into an idle network: half of them served within 20 s.
