@@ -114,6 +114,19 @@ class SetupTest {
         assertThat(refusal).isInstanceOf(SetupException.class).hasMessageContaining("note the rollback in " + note);
     }
 
+    /** The node may change over to newer keys before it signs, and their file is as old. */
+    @Test
+    void aRollbackThatIsNotedBesideTheKeyIsNotedInTheNextDataFolderToo() throws IOException {
+        node.lastSigned().doubt();
+
+        start().close();
+
+        Hash hash = NodeConfig.read(node.configFile()).readGenesis().hash();
+        try (var data = DataFolder.open(node.data(), hash, 0)) {
+            assertThat(data.origin()).isEqualTo(DataFolder.Origin.RESTORED);
+        }
+    }
+
     /** Nothing else would take an erased text out of it. */
     @Test
     void whatAKilledAuditHasLeftIsDeleted() throws IOException {

@@ -134,6 +134,10 @@ public final class LastSigned {
         isInDoubt = true;
     }
 
+    public boolean isInDoubt() {
+        return isInDoubt;
+    }
+
     /** For whoever declares the data folder new. */
     public void endDoubt() throws IOException {
         if (isInDoubt) {

@@ -36,8 +36,11 @@ public record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolea
     public static Recovery of(
             DataFolder data, LastSigned lastSigned, Hash network, boolean isRestored, Platform platform)
             throws IOException {
-        if (isRestored) {
+        // The folder's note also holds for keys that the node changes over to.
+        if (isRestored || lastSigned.isInDoubt()) {
             data.declare(DataFolder.Origin.RESTORED);
+        }
+        if (isRestored) {
             lastSigned.doubt();
         }
         try {
