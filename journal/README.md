@@ -366,7 +366,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [Operation](v4-faults-in-operation.md) A stuck log, redialling, a small MTU, BBR, disks, memory limits, and jblst
 - [bug](v4-a-coder-that-waited-in-real-time.md) Disasters never ended, since a coder waited for peers in real time; and so did a node that stopped
 - [returns-2](bug-returns-2-a-declared-rollback-forgotten.md) A node signed twice, since `--restored` was noted only in its data folder
-- [bug](bug-v4-three-gaps-in-a-declared-rollback.md) A rescue and version 1's log overlooked that note
+- [bug](bug-v4-gaps-in-a-declared-rollback.md) A rescue and version 1's log overlooked that note
 - [returns-1](bug-returns-1-false-outlines-cost-nothing.md) False outlines cost their sender nothing
 - [bug](bug-v4-notifications-came-back-on.md) Notifications came back on after they were turned off
 - [bug](bug-v4-the-later-build-missed-slices.md) The upgrade's test stalled, since its later build did not invert slices
@@ -435,6 +435,8 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [Throttled hosts](v4-throttled-hosts.md) The simulator's third kind of host, and what it was fitted to
 - [Long rounds](v4-long-rounds.md) With 201 up, events were sized for rounds half as long as they were
 - [A needed node comes back](v4-a-needed-node-comes-back.md) Nine seconds of a freeze were round trips and timers, and three are left
+- [Trying long rounds and returns](v4-trying-long-rounds-and-returns.md) Nothing was lost on real nodes, and reading found a stall and four gaps
+- [A made-up chain held a needed node](bug-v4-a-made-up-chain-held-a-needed-node.md) One liar could keep it from pulling
 - [No early shares](v4-no-early-shares.md) A tenth of a second was not worth three attacks
 - [The cost of an event](v4-the-cost-of-an-event.md) Cache misses among 300 parents, and what is left
 - [Trying the speed work](v4-trying-the-speed-work.md) Fetched blocks under loss of power, junk beside a lagging node, and repeated keys

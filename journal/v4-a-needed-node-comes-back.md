@@ -17,7 +17,7 @@ simulator charges nothing for pulling. The replica's code took 0.7 s of a real c
 One seed each, and the first three changes were run only together. The round that waited now lasts 3.0 s. A node on an average host was back after 2.1 s. `NeededNodeTest` counts the round trips, and three mutants belong to it.
 
 **Safety.** Nothing new is admitted. A name that a liar's whole event teaches is only tried against a fingerprint, and a miss falls back on the whole event, as before. A peer that keeps a chain back delays it until nothing has arrived for
-100 ms, and by a second at most.
+100 ms, and by a second at most. A creator that [makes chains up](bug-v4-a-made-up-chain-held-a-needed-node.md) delays it by two.
 
 **Not built.**
 

@@ -2,6 +2,8 @@ package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.CHAIN_EVENTS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.protocol.event.Slot;
@@ -19,8 +21,12 @@ import java.util.function.Predicate;
  * would take seconds of round trips, or a minute from afar. So it asks for each creator's chain, many rounds at once.
  */
 final class ChainPulls {
-    /** It is overdue once nothing at all comes any more, or else in the end. */
-    private record Asked(long round, long dueMillis, long lastMillis) {}
+    /**
+     * It is overdue once nothing at all comes any more, or else in the end.
+     *
+     * @param firstMillis since when one chain of that creator's has followed another. A liar can make up new ones for ever
+     */
+    private record Asked(long round, long dueMillis, long lastMillis, long firstMillis) {}
 
     private final Peers peers;
     private final Clock clock;
@@ -47,6 +53,7 @@ final class ChainPulls {
                 && !byCreator.isEmpty()
                 && byCreator.get(Slot.creatorOf(request.packedSlot())) instanceof Asked last
                 && request.round() > last.round - CHAIN_EVENTS
+                && clock.nowMillis() < last.firstMillis + STUCK_MILLIS
                 && clock.nowMillis() < Math.clamp(arrivedMillis + SWEEP_MILLIS, last.dueMillis, last.lastMillis);
     }
 
@@ -72,7 +79,11 @@ final class ChainPulls {
                                 Peer::roundTripMillis)
                         instanceof Peer holder) {
             long backMillis = clock.nowMillis() + 2 * holder.roundTripMillis();
-            byCreator.put(creator, new Asked(round, backMillis + SWEEP_MILLIS, backMillis + SLOW_MILLIS));
+            long firstMillis =
+                    byCreator.get(creator) instanceof Asked last && clock.nowMillis() < last.lastMillis + STALL_MILLIS
+                            ? last.firstMillis
+                            : clock.nowMillis();
+            byCreator.put(creator, new Asked(round, backMillis + SWEEP_MILLIS, backMillis + SLOW_MILLIS, firstMillis));
             ask.accept(holder, EventRequest.before(child.ref()));
         }
     }

@@ -1,14 +1,17 @@
 package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.MOVING_MILLIS;
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.host.Counters.Mark;
@@ -18,6 +21,7 @@ import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,7 @@ class NeededNodeTest {
     private static final int TOP_ROUND = 40;
     private static final int CERTIFIED_ROUND = TOP_ROUND - 3;
     private static final int TRIP_MILLIS = 50;
+    private static final int LIAR = 1;
 
     /** Their last events come ever later, so that as many rounds above the floor name a parent below it. */
     private static final int LATE_CREATORS = 6;
@@ -81,6 +86,32 @@ class NeededNodeTest {
         assertThat(tripsToRejoin(peer -> peer % 3 > 0) * TRIP_MILLIS).isLessThan(STUCK_MILLIS);
     }
 
+    /** Its own events come only from the others, and it keeps having a chain asked for that nobody holds. */
+    @Test
+    void aLiarsMadeUpChainDoesNotKeepItsRealEventsFromBeingPulled() {
+        List<EventRef> madeUp = List.of(new EventRef(Slot.pack(LIAR, TOP_ROUND + 1, 0), Hash.ZERO));
+        IntConsumer lie = trip -> node.buffer.receive(
+                LIAR,
+                CompactEvent.bare(TestGraph.event(new Slot(LIAR, TOP_ROUND + 2L + trip, 0), madeUp, 0, Payload.EMPTY)));
+
+        assertThat(tripsToRejoin(_ -> true, lie) * TRIP_MILLIS).isLessThan(STUCK_MILLIS + SLOW_MILLIS);
+    }
+
+    @Test
+    void falseNamesBelowTheFloorCostRoundTripsAndAlterNoEvent() {
+        long below = node.graph.floor() - 2;
+        List<EventRef> madeUp = IntStream.range(SEATS - LATE_CREATORS, SEATS)
+                .mapToObj(creator -> new EventRef(Slot.pack(creator, below, 0), Hash.ZERO))
+                .toList();
+        node.buffer.receive(
+                LIAR, CompactEvent.whole(TestGraph.event(new Slot(LIAR, TOP_ROUND + 1, 0), madeUp, 0, Payload.EMPTY)));
+
+        assertThat(tripsToRejoin(_ -> true) * TRIP_MILLIS).isLessThan(SLOW_MILLIS);
+        assertThat(node.admitted)
+                .allMatch(event ->
+                        Event.hashOf(event.parents()).equals(event.header().parentsHash()));
+    }
+
     private int patienceWithout(int dead) {
         IntStream.range(SEATS - dead, SEATS)
                 .filter(node.host.peers::isConnected)
@@ -89,14 +120,20 @@ class NeededNodeTest {
     }
 
     private int tripsToRejoin(IntPredicate servesChains) {
+        return tripsToRejoin(servesChains, _ -> {});
+    }
+
+    private int tripsToRejoin(IntPredicate servesChains, IntConsumer beforeEachTrip) {
         patienceWithout(node.roster.tolerated());
         node.buffer.peersHaveCertified(CERTIFIED_ROUND);
+        beforeEachTrip.accept(0);
         network.graph.eventsOf(TOP_ROUND).stream()
-                .filter(event -> node.host.peers.isConnected(event.creator()))
+                .filter(event -> node.host.peers.isConnected(event.creator()) && !node.buffer.holdsUp(event.creator()))
                 .forEach(event -> node.buffer.receive(event.creator(), CompactEvent.bare(event)));
         int trips = 0;
         for (; node.graph.highestRound() < TOP_ROUND && trips * TRIP_MILLIS < STALL_MILLIS; trips++) {
             node.host.pass(TRIP_MILLIS);
+            beforeEachTrip.accept(trips + 1);
             if (node.host.nowMillis() % SWEEP_MILLIS == 0) {
                 node.host.link.sawEcho(node.host.peers.get(1), TRIP_MILLIS);
                 node.buffer.peersHaveCertified(CERTIFIED_ROUND);
