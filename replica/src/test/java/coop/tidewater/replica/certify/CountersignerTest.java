@@ -213,7 +213,7 @@ class CountersignerTest {
         certify(FIRST);
 
         assertThat(signed).containsExactly(messageOf(FIRST));
-        assertThat(node.called).contains("diverged");
+        assertThat(node.called).contains("diverged").doesNotContain("halt", "certify");
     }
 
     @Test
@@ -260,7 +260,7 @@ class CountersignerTest {
         certify(FIRST);
 
         assertThat(signed).isEmpty();
-        assertThat(node.called).contains("diverged");
+        assertThat(node.called).contains("diverged").doesNotContain("halt", "certify");
     }
 
     @Test
