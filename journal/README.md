@@ -356,6 +356,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [A starved node](v4-a-starved-node.md) Compilers that got no time, threads that woke late, larger batches, and why little cost is left to remove
 - [Signatures](v4-signatures-near-their-limit.md) Two kinds of arithmetic and their proof, forgeries found by lane, lone events, and copies
 - [A window at the gateway](v4-a-window-at-the-gateway.md) Excess waits at the client, in turns between accounts, and only evidence causes a copy
+- [A slow entry node](v4-a-slow-entry-node.md) Who the slowest 1% are, the most that steering can gain, and controls that fed slow nodes
 - [The client API](v4-the-client-api.md) Several I/O threads, one table of classes, copies, handshakes, and what a request costs
 - [The ledger's costs](v4-the-ledgers-costs.md) A fetched block's certificate waits for the disk, and the writer goes on; the frozen rules; the upgrade's pass
 - [Trying rents](v4-trying-rents.md) A model of days, a held rent that could not be confirmed, and rents in JSON

@@ -9,7 +9,8 @@ const REQUESTS_PER_MILLISECOND = 8;
 const MOST_ROUND_TRIP_MILLIS = 200;
 const MOST_SPARES = 7;
 const REFUSAL_MILLIS = 250;
-const LEAST_LAG_MILLIS = 200;
+const LEAST_LAG_MILLIS = 60;
+const SAMPLE_MILLIS = 100;
 const UNKNOWN_WAIT_MILLIS = 2 ** 31;
 const LEAST_GRACE_MILLIS = 100;
 const SILENCE_MILLIS = 250;
@@ -19,7 +20,7 @@ const { floor, max, min } = Math;
 
 /** How many requests each node has yet to acknowledge, and so which has room for the next. */
 export class Credits {
-  readonly #balances: { receiptWait: Estimate; taken: number; leastRoundTrip: number }[] = [];
+  readonly #balances: { receiptWait: Estimate; nextSample: number; taken: number; leastRoundTrip: number }[] = [];
   readonly #refusals = new Queue<{ readonly node: number; readonly until: number }>();
   /** The quickest first. */
   #spares: number[] = [];
@@ -40,8 +41,11 @@ export class Credits {
     balance.leastRoundTrip = min(balance.leastRoundTrip, afterMillis);
   }
 
-  receiptTook(node: number, millis: number): void {
-    this.#balanceOf(node).receiptWait.add(millis);
+  receipted(node: number, sent: number, now: number): void {
+    const balance = this.#balanceOf(node);
+    if (sent < balance.nextSample) return;
+    balance.nextSample = sent + SAMPLE_MILLIS;
+    balance.receiptWait.add(now - sent);
     if (this.#spares.includes(node)) this.#spares.sort((one, other) => this.#waitOf(one) - this.#waitOf(other));
   }
 
@@ -53,8 +57,7 @@ export class Credits {
   /** The usual node, or else a spare one. One that lags, or has let the client down, is a last resort. */
   withRoom(usual: number, now: number): number {
     this.#forgetRefusals(now);
-    if (this.policy.isInGoodStanding(usual) && !this.#isFarSlowerThanASpare(usual) && this.#hasRoom(usual))
-      return usual;
+    if (!this.isInDoubt(usual) && this.#hasRoom(usual)) return usual;
     const spare = this.spare(usual, (node) => this.#hasRoom(node), now);
     const isLastResort = this.#spares.length === 0 || !this.policy.isAvoided(usual, now);
     return spare === NOBODY && this.#hasRoom(usual) && isLastResort ? usual : spare;
@@ -74,13 +77,21 @@ export class Credits {
     return suits(next) ? next : this.spare(usual, suits, now);
   }
 
-  #waitOf(node: number): number {
-    return this.#balanceOf(node).receiptWait.mean(UNKNOWN_WAIT_MILLIS);
+  /** Whether its receipts come clearly later than the quickest node's. */
+  lags(node: number, usual: number): boolean {
+    const best = min(
+      this.#spares[0] === undefined ? UNKNOWN_WAIT_MILLIS : this.#waitOf(this.#spares[0]),
+      this.policy.isInGoodStanding(usual) ? this.#waitOf(usual) : UNKNOWN_WAIT_MILLIS,
+    );
+    return this.#balanceOf(node).receiptWait.mean(0) > best + max(LEAST_LAG_MILLIS, floor(best / 10));
   }
 
-  #isFarSlowerThanASpare(usual: number): boolean {
-    const best = this.#spares[0] === undefined ? UNKNOWN_WAIT_MILLIS : this.#waitOf(this.#spares[0]);
-    return this.#balanceOf(usual).receiptWait.mean(0) > best + max(LEAST_LAG_MILLIS, floor(best / 3));
+  isInDoubt(usual: number): boolean {
+    return !this.policy.isInGoodStanding(usual) || this.lags(usual, usual);
+  }
+
+  #waitOf(node: number): number {
+    return this.#balanceOf(node).receiptWait.mean(UNKNOWN_WAIT_MILLIS);
   }
 
   #forgetRefusals(now: number): void {
@@ -94,7 +105,7 @@ export class Credits {
   }
 
   #balanceOf(node: number) {
-    this.#balances[node] ??= { receiptWait: new Estimate(), taken: 0, leastRoundTrip: Infinity };
+    this.#balances[node] ??= { receiptWait: new Estimate(), nextSample: -Infinity, taken: 0, leastRoundTrip: Infinity };
     return this.#balances[node];
   }
 }

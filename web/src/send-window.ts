@@ -11,6 +11,7 @@ const SCOUTS = 4;
 const SCOUT_MILLIS = 2_000;
 const CONTROL_MILLIS = 100;
 const CONTROL_NODES = 3;
+const ACTIONS_PER_TRIAL = 128;
 const TICK_MILLIS = 25;
 
 interface Outgoing {
@@ -37,6 +38,7 @@ export class SendWindow {
   #scouts: { readonly request: Outgoing; readonly until: number }[] = [];
   #lastAnswerer = NOBODY;
   #controlAt = -Infinity;
+  #sentSinceTrial = 0;
   #isAlarmSet = false;
   #isAdmitting = false;
 
@@ -135,15 +137,24 @@ export class SendWindow {
 
   #firstNode(now: number): number {
     const node = this.#nodeWithRoom(now);
+    this.#sentSinceTrial++;
     if (this.kind === "read" || !this.#isBusy || now < this.#controlAt) return node;
     this.#controlAt = now + CONTROL_MILLIS;
-    const usual = this.policy.favourite(now);
-    const second =
-      node !== usual && !this.policy.isAvoided(usual, now)
-        ? usual
-        : this.#credits.spare(usual, (other) => other !== node && !this.#lastControls.includes(other), now);
+    const second = this.#controlBeside(node, now);
     if (this.#lastControls.push(second) === CONTROL_NODES) this.#lastControls.shift();
     return second === NOBODY ? node : second;
+  }
+
+  #controlBeside(node: number, now: number): number {
+    const usual = this.policy.favourite(now);
+    const isDue = this.#sentSinceTrial >= ACTIONS_PER_TRIAL || !this.#credits.isInDoubt(usual);
+    if (node !== usual && !this.policy.isAvoided(usual, now) && isDue) {
+      this.#sentSinceTrial = 0;
+      return usual;
+    }
+    const hasItsTurn = (other: number) => other !== node && !this.#lastControls.includes(other);
+    const quick = this.#credits.spare(usual, (other) => hasItsTurn(other) && !this.#credits.lags(other, usual), now);
+    return quick === NOBODY ? this.#credits.spare(usual, hasItsTurn, now) : quick;
   }
 
   #copyOrHold(request: Outgoing, now: number): void {
@@ -208,7 +219,7 @@ export class SendWindow {
     this.#lastAnswerer = node;
     this.#evidence.answered(node, request.begun, failover.sentAt(node), now);
     if (this.kind === "action" && failover.sentAt(node) === request.begun) {
-      this.#credits.receiptTook(node, now - request.begun);
+      this.#credits.receipted(node, request.begun, now);
       this.#waiting.receiptTook(now - request.begun, now);
     }
     this.#end(request, now);

@@ -45,8 +45,9 @@ function play(scenario: string): string {
           poll();
         });
       } else if (fault !== "hung") later(taken, () => sending.acknowledged(index, now));
-      if (fault !== "good") return;
-      later(taken + 400 < FAULT_MILLIS ? taken + 400 : max(taken + 400, stallEnd - 20 * index), () => {
+      if (fault !== "good" && fault !== "slow") return;
+      const receipt = taken + (fault === "slow" ? 550 : 400);
+      later(receipt < FAULT_MILLIS ? receipt : max(receipt, stallEnd - 20 * index), () => {
         isOver = true;
         sending.answered(index, now);
         const whose = account === TREASURY ? "treasury" : "member";

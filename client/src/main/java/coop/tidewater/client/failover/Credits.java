@@ -25,11 +25,15 @@ final class Credits {
     /** A refusal returns its credit only after this long, or nodes that refuse all would draw the whole line at once. */
     private static final long REFUSAL_MILLIS = 250;
 
-    /** Honest nodes' receipts differ by about this much. */
-    private static final long LEAST_LAG_MILLIS = 200;
+    /** Healthy nodes' receipts differ by about this much, or by a tenth of a long wait. A starved node's come later. */
+    private static final long LEAST_LAG_MILLIS = 60;
+
+    /** Actions that are sent together share an event and a block, so hundreds of them say no more than one. */
+    private static final long SAMPLE_MILLIS = 100;
 
     private static final class Balance {
         final Estimate receiptWait = new Estimate();
+        long nextSampleMillis = Long.MIN_VALUE;
         int taken;
         long leastRoundTripMillis = Long.MAX_VALUE;
     }
@@ -63,8 +67,13 @@ final class Credits {
         balance.leastRoundTripMillis = Math.min(balance.leastRoundTripMillis, afterMillis);
     }
 
-    void receiptTook(int node, long millis) {
-        balanceOf(node).receiptWait.add(millis);
+    void receipted(int node, long sentMillis, long nowMillis) {
+        Balance balance = balanceOf(node);
+        if (sentMillis < balance.nextSampleMillis) {
+            return;
+        }
+        balance.nextSampleMillis = sentMillis + SAMPLE_MILLIS;
+        balance.receiptWait.add(nowMillis - sentMillis);
         if (spares.contains(node)) {
             spares.sort(Comparator.comparingLong(this::waitMillis));
         }
@@ -75,9 +84,17 @@ final class Credits {
         return balanceOf(node).receiptWait.meanMillis(Integer.MAX_VALUE);
     }
 
-    private boolean isFarSlowerThanASpare(int usual) {
-        long bestMillis = spares.isEmpty() ? Integer.MAX_VALUE : waitMillis(spares.getFirst());
-        return balanceOf(usual).receiptWait.meanMillis(0) > bestMillis + Math.max(LEAST_LAG_MILLIS, bestMillis / 3);
+    /** Whether its receipts come clearly later than the quickest node's. While all are equally slow, none lags. */
+    boolean lags(int node, int usual) {
+        long bestMillis = Math.min(
+                spares.isEmpty() ? Integer.MAX_VALUE : waitMillis(spares.getFirst()),
+                policy.isInGoodStanding(usual) ? waitMillis(usual) : Integer.MAX_VALUE);
+        return balanceOf(node).receiptWait.meanMillis(0) > bestMillis + Math.max(LEAST_LAG_MILLIS, bestMillis / 10);
+    }
+
+    /** Whether it lags, or has let the client down and not made good since. */
+    boolean isInDoubt(int usual) {
+        return !policy.isInGoodStanding(usual) || lags(usual, usual);
     }
 
     void refused(int node, long nowMillis) {
@@ -94,7 +111,7 @@ final class Credits {
     /** The usual node, or else a spare one; or {@link #NOBODY}. One that lags, or has let the client down, is a last resort. */
     int withRoom(int usual, long nowMillis) {
         forgetRefusals(nowMillis);
-        if (policy.isInGoodStanding(usual) && !isFarSlowerThanASpare(usual) && hasRoom(usual)) {
+        if (!isInDoubt(usual) && hasRoom(usual)) {
             return usual;
         }
         int spare = spare(usual, this::hasRoom, nowMillis);

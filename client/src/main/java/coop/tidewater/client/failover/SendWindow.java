@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public final class SendWindow {
     /** They take turns, since a second node may be as bad as the first. */
     private static final int CONTROL_NODES = 3;
 
+    /** A usual node that is in doubt gets one action in so many to make good. Each is somebody's wait, so they must stay well under 1%. */
+    private static final int ACTIONS_PER_TRIAL = 128;
+
     private static final long TICK_MILLIS = 25;
 
     private record Scout(Outgoing request, long untilMillis) {}
@@ -49,6 +53,7 @@ public final class SendWindow {
 
     private int lastAnswerer = Credits.NOBODY;
     private long controlMillis = Long.MIN_VALUE;
+    private long sentSinceTrial;
     private boolean isAlarmSet;
     private boolean isAdmitting;
 
@@ -131,22 +136,33 @@ public final class SendWindow {
         return isBusy() ? credits.withRoom(usual, nowMillis) : usual;
     }
 
-    /** A control also gives the usual node its chance to make good. */
     private int firstNode(long nowMillis) {
         int node = nodeWithRoom(nowMillis);
+        sentSinceTrial++;
         if (kind == Failover.Kind.READ || !isBusy() || nowMillis < controlMillis) {
             return node;
         }
         controlMillis = nowMillis + CONTROL_MILLIS;
-        int usual = usualNode.applyAsInt(nowMillis);
-        int second = node != usual && !policy.isAvoided(usual, nowMillis)
-                ? usual
-                : credits.spare(usual, other -> other != node && !lastControls.contains(other), nowMillis);
+        int second = controlBeside(node, nowMillis);
         lastControls.add(second);
         if (lastControls.size() == CONTROL_NODES) {
             lastControls.removeFirst();
         }
         return second == Credits.NOBODY ? node : second;
+    }
+
+    /** A control is a member's action like any other, so it goes to a node that lags only for want of a better. */
+    private int controlBeside(int node, long nowMillis) {
+        int usual = usualNode.applyAsInt(nowMillis);
+        if (node != usual
+                && !policy.isAvoided(usual, nowMillis)
+                && (sentSinceTrial >= ACTIONS_PER_TRIAL || !credits.isInDoubt(usual))) {
+            sentSinceTrial = 0;
+            return usual;
+        }
+        IntPredicate hasItsTurn = other -> other != node && !lastControls.contains(other);
+        int quick = credits.spare(usual, hasItsTurn.and(other -> !credits.lags(other, usual)), nowMillis);
+        return quick == Credits.NOBODY ? credits.spare(usual, hasItsTurn, nowMillis) : quick;
     }
 
     private final class Outgoing implements Itinerary {
@@ -294,7 +310,7 @@ public final class SendWindow {
             lastAnswerer = node;
             evidence.answered(node, begunMillis, attempts.sentMillis(node), nowMillis);
             if (kind == Failover.Kind.ACTION && attempts.sentMillis(node) == begunMillis) {
-                credits.receiptTook(node, nowMillis - begunMillis);
+                credits.receipted(node, begunMillis, nowMillis);
                 waiting.receiptTook(nowMillis - begunMillis, nowMillis);
             }
             abandoned(nowMillis);

@@ -60,6 +60,30 @@ class SendWindowTest {
     }
 
     @Test
+    void aNodeThatIsOnlySlowIsLeftWithoutACopyAndThenTriedSeldom() {
+        var run = new Run("slow,good,good,good members 100 treasury 0 stall 0");
+
+        assertThat(run.copies()).isEqualTo(500);
+        assertThat(run.sentLast[0]).isBetween(1, 2);
+    }
+
+    @Test
+    void controlsPassOverASlowSpare() {
+        var run = new Run("good,slow,good,good,good members 100 treasury 0 stall 0");
+
+        assertThat(run.sent[1]).isPositive();
+        assertThat(run.sentLast[1]).isZero();
+    }
+
+    @Test
+    void nodesThatAreAllSlowAreNotLeft() {
+        var run = new Run("slow,slow,slow,slow members 1000 treasury 0 stall 0");
+
+        assertThat(run.copies()).isLessThan(5_100);
+        assertThat(run.sentLast[0]).isGreaterThan(run.sentLast[1]);
+    }
+
+    @Test
     void aNodeWithAQueueIsNotTakenForDeadBetweenTwoAcknowledgements() {
         var evidence = new FaultEvidence();
         evidence.heard(0, 0, 500);
@@ -145,6 +169,10 @@ class SendWindowTest {
         private final SendWindow window;
         private final String[] faults;
         private final int[] sent;
+
+        /** In the last one and a half seconds. */
+        private final int[] sentLast;
+
         private final long[] freeHalfMillis;
         private final long stallEndMillis;
         private long now;
@@ -156,6 +184,7 @@ class SendWindowTest {
             String[] words = line.split(" ", -1);
             faults = words[0].split(",", -1);
             sent = new int[faults.length];
+            sentLast = new int[faults.length];
             freeHalfMillis = new long[faults.length];
             stallEndMillis = Long.parseLong(words[6]);
             var policy = new FailoverPolicy(faults.length, faults.length, FailoverPolicy.LEAST_PATIENCE_MILLIS, 1);
@@ -215,6 +244,7 @@ class SendWindowTest {
 
             private void send(int node) {
                 sent[node]++;
+                sentLast[node] += now >= 3_500 ? 1 : 0;
                 String fault = now < FAULT_MILLIS ? "good" : faults[node];
                 freeHalfMillis[node] = Math.max(freeHalfMillis[node], 2 * now) + 1;
                 long takenMillis = freeHalfMillis[node] / 2 + 10;
@@ -226,8 +256,8 @@ class SendWindowTest {
                 } else if (!fault.equals("hung")) {
                     later(takenMillis, () -> sending.acknowledged(node, now));
                 }
-                if (fault.equals("good")) {
-                    long receiptMillis = takenMillis + 400;
+                if (fault.equals("good") || fault.equals("slow")) {
+                    long receiptMillis = takenMillis + (fault.equals("slow") ? 550 : 400);
                     later(
                             receiptMillis < FAULT_MILLIS
                                     ? receiptMillis
