@@ -39,7 +39,7 @@ from 1,177 to 477 at 300 nodes, and from 567 to 363 at 100. A healthy network ne
 
 - **A third down misses its 2.4 s on these hosts.** At 300 nodes a round lasts 450 ms, as long as the longest stall of 201 hosts. Certifying is now one such step, and ordering three.
   The last signer must have decided the round, so only an early share could shorten it.
-- **The slowest 2% in `crashes.json` spend 1.2 s in applying.** A node answers its members from its own ledger until that is seconds behind, though the certificate exists.
+- **The slowest 2% in `crashes.json` spend 1.2 s in applying.** That is the node's own time, and [mostly not its members' wait](v4-a-slow-entry-node.md).
 - Countersigning ends with the epoch, since the next one begins only for those whose ledgers are there.
 
 ## The share that left before its events

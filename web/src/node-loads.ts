@@ -9,8 +9,7 @@ const REQUESTS_PER_MILLISECOND = 8;
 const MOST_ROUND_TRIP_MILLIS = 200;
 const MOST_SPARES = 7;
 const REFUSAL_MILLIS = 250;
-const LEAST_LAG_MILLIS = 60;
-const SAMPLE_MILLIS = 100;
+const LEAST_LAG_MILLIS = 200;
 const UNKNOWN_WAIT_MILLIS = 2 ** 31;
 const LEAST_GRACE_MILLIS = 100;
 const SILENCE_MILLIS = 250;
@@ -20,7 +19,7 @@ const { floor, max, min } = Math;
 
 /** How many requests each node has yet to acknowledge, and so which has room for the next. */
 export class Credits {
-  readonly #balances: { receiptWait: Estimate; nextSample: number; taken: number; leastRoundTrip: number }[] = [];
+  readonly #balances: { receiptWait: Estimate; taken: number; leastRoundTrip: number }[] = [];
   readonly #refusals = new Queue<{ readonly node: number; readonly until: number }>();
   /** The quickest first. */
   #spares: number[] = [];
@@ -41,11 +40,8 @@ export class Credits {
     balance.leastRoundTrip = min(balance.leastRoundTrip, afterMillis);
   }
 
-  receipted(node: number, sent: number, now: number): void {
-    const balance = this.#balanceOf(node);
-    if (sent < balance.nextSample) return;
-    balance.nextSample = sent + SAMPLE_MILLIS;
-    balance.receiptWait.add(now - sent);
+  receiptTook(node: number, millis: number): void {
+    this.#balanceOf(node).receiptWait.add(millis);
     if (this.#spares.includes(node)) this.#spares.sort((one, other) => this.#waitOf(one) - this.#waitOf(other));
   }
 
@@ -83,7 +79,7 @@ export class Credits {
       this.#spares[0] === undefined ? UNKNOWN_WAIT_MILLIS : this.#waitOf(this.#spares[0]),
       this.policy.isInGoodStanding(usual) ? this.#waitOf(usual) : UNKNOWN_WAIT_MILLIS,
     );
-    return this.#balanceOf(node).receiptWait.mean(0) > best + max(LEAST_LAG_MILLIS, floor(best / 10));
+    return this.#balanceOf(node).receiptWait.mean(0) > best + max(LEAST_LAG_MILLIS, floor(best / 3));
   }
 
   isInDoubt(usual: number): boolean {
@@ -105,7 +101,7 @@ export class Credits {
   }
 
   #balanceOf(node: number) {
-    this.#balances[node] ??= { receiptWait: new Estimate(), nextSample: -Infinity, taken: 0, leastRoundTrip: Infinity };
+    this.#balances[node] ??= { receiptWait: new Estimate(), taken: 0, leastRoundTrip: Infinity };
     return this.#balances[node];
   }
 }

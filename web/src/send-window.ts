@@ -219,7 +219,7 @@ export class SendWindow {
     this.#lastAnswerer = node;
     this.#evidence.answered(node, request.begun, failover.sentAt(node), now);
     if (this.kind === "action" && failover.sentAt(node) === request.begun) {
-      this.#credits.receipted(node, request.begun, now);
+      this.#credits.receiptTook(node, now - request.begun);
       this.#waiting.receiptTook(now - request.begun, now);
     }
     this.#end(request, now);

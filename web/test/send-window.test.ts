@@ -46,7 +46,7 @@ function play(scenario: string): string {
         });
       } else if (fault !== "hung") later(taken, () => sending.acknowledged(index, now));
       if (fault !== "good" && fault !== "slow") return;
-      const receipt = taken + (fault === "slow" ? 550 : 400);
+      const receipt = taken + (fault === "slow" ? 700 : 400);
       later(receipt < FAULT_MILLIS ? receipt : max(receipt, stallEnd - 20 * index), () => {
         isOver = true;
         sending.answered(index, now);

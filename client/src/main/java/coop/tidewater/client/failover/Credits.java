@@ -25,15 +25,11 @@ final class Credits {
     /** A refusal returns its credit only after this long, or nodes that refuse all would draw the whole line at once. */
     private static final long REFUSAL_MILLIS = 250;
 
-    /** Healthy nodes' receipts differ by about this much, or by a tenth of a long wait. A starved node's come later. */
-    private static final long LEAST_LAG_MILLIS = 60;
-
-    /** Actions that are sent together share an event and a block, so hundreds of them say no more than one. */
-    private static final long SAMPLE_MILLIS = 100;
+    /** Honest nodes' receipts differ by about this much. */
+    private static final long LEAST_LAG_MILLIS = 200;
 
     private static final class Balance {
         final Estimate receiptWait = new Estimate();
-        long nextSampleMillis = Long.MIN_VALUE;
         int taken;
         long leastRoundTripMillis = Long.MAX_VALUE;
     }
@@ -67,13 +63,8 @@ final class Credits {
         balance.leastRoundTripMillis = Math.min(balance.leastRoundTripMillis, afterMillis);
     }
 
-    void receipted(int node, long sentMillis, long nowMillis) {
-        Balance balance = balanceOf(node);
-        if (sentMillis < balance.nextSampleMillis) {
-            return;
-        }
-        balance.nextSampleMillis = sentMillis + SAMPLE_MILLIS;
-        balance.receiptWait.add(nowMillis - sentMillis);
+    void receiptTook(int node, long millis) {
+        balanceOf(node).receiptWait.add(millis);
         if (spares.contains(node)) {
             spares.sort(Comparator.comparingLong(this::waitMillis));
         }
@@ -89,7 +80,7 @@ final class Credits {
         long bestMillis = Math.min(
                 spares.isEmpty() ? Integer.MAX_VALUE : waitMillis(spares.getFirst()),
                 policy.isInGoodStanding(usual) ? waitMillis(usual) : Integer.MAX_VALUE);
-        return balanceOf(node).receiptWait.meanMillis(0) > bestMillis + Math.max(LEAST_LAG_MILLIS, bestMillis / 10);
+        return balanceOf(node).receiptWait.meanMillis(0) > bestMillis + Math.max(LEAST_LAG_MILLIS, bestMillis / 3);
     }
 
     /** Whether it lags, or has let the client down and not made good since. */

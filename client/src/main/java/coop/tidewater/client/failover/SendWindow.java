@@ -310,7 +310,7 @@ public final class SendWindow {
             lastAnswerer = node;
             evidence.answered(node, begunMillis, attempts.sentMillis(node), nowMillis);
             if (kind == Failover.Kind.ACTION && attempts.sentMillis(node) == begunMillis) {
-                credits.receipted(node, begunMillis, nowMillis);
+                credits.receiptTook(node, nowMillis - begunMillis);
                 waiting.receiptTook(nowMillis - begunMillis, nowMillis);
             }
             abandoned(nowMillis);

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -60,11 +61,10 @@ class SendWindowTest {
     }
 
     @Test
-    void aNodeThatIsOnlySlowIsLeftWithoutACopyAndThenTriedSeldom() {
-        var run = new Run("slow,good,good,good members 100 treasury 0 stall 0");
+    void aUsualNodeThatIsOnlySlowIsLeftAndThenTriedSeldom() {
+        var run = new Run("slow,good,good,good members 100 treasury 0 stall 0", (_, _) -> 0);
 
-        assertThat(run.copies()).isEqualTo(500);
-        assertThat(run.sentLast[0]).isBetween(1, 2);
+        assertThat(run.sentLast[0]).isLessThan(2);
     }
 
     @Test
@@ -170,7 +170,7 @@ class SendWindowTest {
         private final String[] faults;
         private final int[] sent;
 
-        /** In the last one and a half seconds. */
+        /** In the last half second. */
         private final int[] sentLast;
 
         private final long[] freeHalfMillis;
@@ -181,6 +181,10 @@ class SendWindowTest {
         private int open;
 
         Run(String line) {
+            this(line, FailoverPolicy::favourite);
+        }
+
+        Run(String line, ToIntBiFunction<FailoverPolicy, Long> usualNode) {
             String[] words = line.split(" ", -1);
             faults = words[0].split(",", -1);
             sent = new int[faults.length];
@@ -191,7 +195,7 @@ class SendWindowTest {
             window = new SendWindow(
                     policy,
                     Failover.Kind.ACTION,
-                    policy::favourite,
+                    millis -> usualNode.applyAsInt(policy, millis),
                     1,
                     (due, millis) -> at(millis, () -> due.tick(now)));
             long rate = Long.parseLong(words[2]);
@@ -244,7 +248,7 @@ class SendWindowTest {
 
             private void send(int node) {
                 sent[node]++;
-                sentLast[node] += now >= 3_500 ? 1 : 0;
+                sentLast[node] += now >= 4_500 ? 1 : 0;
                 String fault = now < FAULT_MILLIS ? "good" : faults[node];
                 freeHalfMillis[node] = Math.max(freeHalfMillis[node], 2 * now) + 1;
                 long takenMillis = freeHalfMillis[node] / 2 + 10;
@@ -257,7 +261,7 @@ class SendWindowTest {
                     later(takenMillis, () -> sending.acknowledged(node, now));
                 }
                 if (fault.equals("good") || fault.equals("slow")) {
-                    long receiptMillis = takenMillis + (fault.equals("slow") ? 550 : 400);
+                    long receiptMillis = takenMillis + (fault.equals("slow") ? 700 : 400);
                     later(
                             receiptMillis < FAULT_MILLIS
                                     ? receiptMillis

@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down; and shows the mirror's pushes.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-s8CAp5dbl/i4PWkpDeTaab1v7pVDdmzMztSXDarjT2I=";
+const PAGE_HASH = "sha256-0JcQNsbh7Z/Rzz+GZYBJIuFQycxK1j0Q2Lc5L54yf54=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
