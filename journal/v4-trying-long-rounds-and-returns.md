@@ -20,12 +20,12 @@ Somebody who wrote none of them tried [events that fit long rounds](v4-long-roun
 The first run's logs had no warning but that of a network without a hardware address. In the second, only the humble pools' threads had another niceness than the process.
 With a folder of keys that takes no new file, `--restored` ends with "permission denied", and the next start still lets the others move ahead.
 
-**Among version 3** (seed 9104): one node of this release among six of `876a4b42` went through the first two rows, and the bare supermajority gave receipts after 2.1 and 9.4 s. The network was then upgraded.
+**Among version 3** (seed 9104): one node of this release among six of `876a4b42` went through the first two rows, and the bare supermajority gave receipts after 2.1 and 9.4 s. The network was then upgraded, and all 26 checks were kept over 88,402 actions.
 A first try mixed it with `632a5206` by mistake, whose network had an earlier, unreleased form of version 4. The node halted at a block that it ordered otherwise, as it should.
 
 ## Simulated
 
-Seeds 91000001 to 91000150 passed before the fixes, 42 of them with forks and 11 with outlines. Disasters 92000001 to 92000040 passed with three of the gaps mended, with 77 rescues and 37 machines put back.
+Seeds 91000001 to 91000150 passed before the fixes, 42 of them with forks and 11 with outlines. Disasters 92000001 to 92000040 passed with three of the gaps mended, with 77 rescues and 37 machines put back. So did 92000101 to 92000112 with all four.
 
 **The larger room** matters only above 160 seats. So a copy had the limits cut to those of 300: 31 nodes, a quarter of the peak for 10 s, 200 ms of delay, one seed. That is an overload, so that events are full.
 
