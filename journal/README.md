@@ -422,6 +422,7 @@ One entry for each key decision: the problem, what was tried, the figures, and w
 - [v4-notices](v4-notices-that-outlived-their-facts.md) The page went on saying what had stopped being true
 - [The first check of the promises](v4-first-check-of-the-promises.md) The second reading of version 4, and its runs under faults
 - [The second check of the promises](v4-second-check-of-the-promises.md) The speed work under faults, twins and copies, and promise 217 restored
+- [The third check of the promises](v4-third-check-of-the-promises.md) A bare supermajority in hardship, tills, the council, and older clients through the upgrade
 - [Trying rescues and feeds](v4-trying-rescues-and-feeds.md) An amendment's poll was in no feed, a folder made dead links, and what held
 - [What still stands](v4-what-stands-before-speed-work.md) The wrong answers that are left, and the checks that are owed
 - [The generator](v4-generator.md) A load generator on lanes, what it costs, and what it still cannot offer; visits, slow hosts, and faults among played nodes
