@@ -59,7 +59,7 @@ class RandomSeedsTest {
                 .anyMatch(plan -> plan.contains("UPGRADE"))
                 .anyMatch(plan -> plan.contains("BOASTING") && plan.contains("FORGING") && plan.contains("LAGGING"))
                 .anyMatch(plan -> plan.contains("hoards for") && plan.contains("costly"))
-                .anyMatch(plan -> plan.contains("SlowLedger") && plan.contains("fork") && plan.contains("REMOVE"))
+                .anyMatch(plan -> plan.contains("SlowLedger") && plan.contains("Fork") && plan.contains("REMOVE"))
                 .anyMatch(plan -> plan.contains("ShortQueues"))
                 .anyMatch(plan -> plan.contains("HostileMembers"));
         for (String pacing : List.of(
