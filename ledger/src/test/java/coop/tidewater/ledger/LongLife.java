@@ -6,9 +6,11 @@ import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.execution.Rulebook;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Hold;
+import coop.tidewater.protocol.schedule.ScheduledBatch;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -55,8 +57,12 @@ final class LongLife {
     private final List<Supplier<List<Deed>>> pursuits = new ArrayList<>();
     private final Deque<Deed> waiting = new ArrayDeque<>();
 
+    /** It also tries the actions that only the newest version has. */
     LongLife(int version, long seed) {
         this(townIn(version), seed);
+        var schedules = new RandomSchedules(folk.random, ledger, folk::someone, folk::amount, new ArrayList<>());
+        pursue(6, () -> ofSchedules(schedules));
+        pursue(1, new RandomAccountDeeds(folk)::ofSeat);
     }
 
     /** Half of the leaps of a new town's clock let delays and polls end, and half are stalls. */
@@ -83,6 +89,21 @@ final class LongLife {
         pursue(3, spaces::ofRoles);
         pursue(3, spaces::ofContents);
         pursue(6, spaces::ofPolls);
+    }
+
+    /** Some are seen through at once, since the clock leaps past most schedules' days. */
+    private List<Deed> ofSchedules(RandomSchedules schedules) {
+        long account = folk.someone();
+        Operation step = schedules.next(account, folk.nowMillis());
+        var deeds = new ArrayList<>(folk.asHolders(account, step));
+        if (step instanceof Operation.ProposeSchedule(ScheduledBatch part) && folk.oneIn(2)) {
+            for (long payer : part.schedule().payers()) {
+                deeds.addAll(
+                        folk.asHolders(payer, new Operation.ApproveSchedule(payer, part.schedule(), Long.MAX_VALUE)));
+            }
+            deeds.add(new Deed(account, new Operation.SendSchedule(part)));
+        }
+        return deeds;
     }
 
     /** Each life has its own mix. */

@@ -100,7 +100,10 @@ class LongLivesTest {
         List<Account> accounts = LongStream.range(0, summary.accounts().count())
                 .mapToObj(number -> ledger.account(number).orElseThrow())
                 .toList();
-        assertThat(accounts.stream().mapToLong(Account::balance).sum())
+        long inEscrow = LongStream.range(0, accounts.size())
+                .map(number -> RandomSchedules.Holdings.of(ledger, number).credits())
+                .sum();
+        assertThat(accounts.stream().mapToLong(Account::balance).sum() + inEscrow)
                 .isEqualTo(ledger.governance().supply());
         for (int number = 0; number < summary.extentOf(StateTable.COOPS).count(); number++) {
             Coop coop = Town.read(ledger, new Query.OfCoop(number)).orElseThrow();

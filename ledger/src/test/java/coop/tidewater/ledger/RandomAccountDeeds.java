@@ -96,6 +96,19 @@ record RandomAccountDeeds(Townsfolk folk) {
         };
     }
 
+    List<Deed> ofSeat() {
+        long operator = folk.oneOf(operators());
+        Operation operation = switch (folk.random.nextInt(3)) {
+            case 0 -> new Operation.NameProxy(coop(), folk.oneIn(2) ? 1 : 86_400);
+            case 1 ->
+                new Operation.SetCard(folk.oneOf(List.of("", "Bakers")), folk.oneOf(List.of("", "a@coop.example")));
+            default ->
+                new Operation.Rekey(
+                        RekeyingTest.keys(folk.account(operator).coop(), "rekeyed" + folk.random.nextInt(9) + "of"));
+        };
+        return List.of(new Deed(operator, operation));
+    }
+
     List<Deed> decide(Change change) {
         long number = folk.governance().proposalCount();
         var deeds = new ArrayList<>(List.of(new Deed(folk.oneOf(operators()), new Operation.Propose(change))));

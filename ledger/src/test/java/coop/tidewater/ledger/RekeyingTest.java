@@ -39,7 +39,7 @@ class RekeyingTest {
         return NewNodeKeys.sign(seat, Town.key(generation + seat.id()), Town.blockKey(generation, seat.id()));
     }
 
-    private static NewNodeKeys keys(int id, String generation) {
+    static NewNodeKeys keys(int id, String generation) {
         return signed(Town.candidate(id, generation).seat(), generation);
     }
 
