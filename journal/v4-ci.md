@@ -71,3 +71,17 @@ For a while a mutant's control was its whole class in the same run, so a test th
 - **The mutant `space-salt-never-stirred` survived.** Its test ran only versions 1 and 2, whose rules had just been frozen. It now runs version 4 too.
 - **`.ci/release` failed without a word,** on the version that it expects. It now names the line.
 - No other test failed by its timing. `RescuedArchiveTest`, which once had, passed.
+
+## What a crowded run found after countersigning and schedules
+
+One run at `2d5ab7fe` had about half of the 32 cores, at a load of up to 280, and took 41 minutes. The entries that `times.txt` lacked come from it. No failure was a wrong answer.
+
+| Check | Cause | Change |
+|---|---|---|
+| `VisitorsTest`, one case of `RecoveryTest`, `release` | They reached their limits of 600, 240 and 600 s. Other work ran on the cores that were set aside. With more room, and still crowded, they took 169, 122 and about 300 s (real, one run each). | None. |
+| Four cases of `RescuePlansTest` | Their fixture stopped its nodes in turn, and left the first 18 blocks behind. The log did not show the best disk's height, but the refusals are those of a node beyond the 64 blocks of an offer. | The nodes stop together. A post that takes over 64 blocks would still fail it. |
+| `LongLivesTest`, `FuzzTargetsTest` | They demand every kind of action and of piece, and lacked the new ones. | They now draw them, and the books count held credits. |
+| `ForgedCertificatesTest` | It needed the lot to fall on the liar within six seconds. | Only the liar names its epoch until it has answered. Its mutant is still caught. |
+| `FoundingTest`, `RandomSeedsTest` | They looked for words that are not printed. | The right words. |
+
+A silent peer gets a long block's time to answer `AskEpochs`, since both share one line in `Downloader`. That costs a returning node about a second more for the first try (simulated), and is left as it is.
