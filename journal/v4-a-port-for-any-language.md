@@ -34,3 +34,6 @@ paid, the first far more often. The load is closed, so the nodes' wait limits th
 | Batches of 100 | 11,145 | 177 / 217 | 137 |
 | Batches of 1,000, from one account | 12,023 | 250 / 338 | 140 |
 | Batches of 100, with sealed references | 5,994 | 322 / 508 | 600 |
+
+With the syncs that [guard against a lost store](bug-v4-a-lost-key-in-flight.md), at `01baecf5`, one run of 7 s for each line on eight cores of an idle machine gave 4,202 a second on 1,000 connections, 8,805 and 9,434 in batches,
+and 4,524 with sealed references. The shorter warm-up may explain a part of that.

@@ -78,3 +78,8 @@ After a restart, six nodes showed the same roster, cards and proxies.
 | `ChunkFetcherTest`, `GapFillerTest`, `LineFillerTest` | Each case is in `FillerTest` |
 | `FailedSeedsTest`, `OpenSeedsTest` | Their edition has a new name, and they keep their plans |
 | `HostileNetworkTest`, `SlowReturnTest`, `HttpTest`, `.ci/release` | Stricter. Two expected failures now pass |
+
+## Decided afterwards
+
+A node that restarts before its new keys are seated now waits, where the manual had said that it keeps the old ones. That stays: it is no numbered promise, it ends a way to sign twice, and the changelog has the step.
+Somebody who had not written them read the changes to `RescuePlansTest`'s fixture and `ForgedCertificatesTest`. Both only set the scene more surely, and assert what they did.

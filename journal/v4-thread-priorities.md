@@ -21,3 +21,6 @@ So ordering no longer feels an overload, which was the aim. But the guess that t
 **What lost.** The last column gives that back on purpose: the node tells `Tempo` the share of its cores that it uses, and rounds may then last up to 120 ms in a network of any size. The overload's p99 falls by a sixth.
 But the compiler and the ordinary peak also fill three quarters of the cores for moments, so every action at the peak waits 100 ms longer. The peak matters more than a spike of three times it, so it was removed.
 A signal that only a real backlog raises, such as refused requests, was not tried.
+
+**With the later changes** for [a starved node](v4-a-starved-node.md), the cost no longer shows. In turn again, `632a5206` had a p99 of 10.4, 13.4 and 11.5 s, and `7f2c050c` 11.1, 13.1 and 10.4. At 40,000 a second their p99 was
+206, 307 and 245 ms against 200, 260 and 191, and at 8,000 it was 434, 324 and 231 against 184, 181 and 172.
