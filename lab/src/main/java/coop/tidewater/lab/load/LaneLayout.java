@@ -6,7 +6,7 @@ import coop.tidewater.lab.workload.Workload;
 
 /**
  * How one machine's share is spread over threads: by the members' home nodes, and then by their accounts. An account stays in one
- * lane, so what its client has seen needs no lock. See journal/v4-generator.md.
+ * lane, so what its client has seen needs no lock. See journal/decisions/v4-generator.md.
  *
  * @param homes how many groups the home nodes are in
  * @param slices how many lanes each group has

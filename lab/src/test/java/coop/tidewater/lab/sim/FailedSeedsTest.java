@@ -166,7 +166,7 @@ class FailedSeedsTest {
         passes(RandomPlan.of(73_002_524, Edition.HOARDING), "8.465 s to 9.229 s");
     }
 
-    /** See journal/history-15. */
+    /** See journal/bugs/history-15. */
     @Test
     @Tag("long")
     void andUnderOtherSeedsTheirTextsComeInTime() {

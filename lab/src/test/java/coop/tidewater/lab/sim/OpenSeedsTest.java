@@ -6,7 +6,7 @@ import coop.tidewater.lab.sim.RandomPlan.Edition;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** The seeds of journal/882. A seed's run changes with the code, so one that passes may only have missed its bug. */
+/** The seeds of journal/decisions/882. A seed's run changes with the code, so one that passes may only have missed its bug. */
 @Tag("long")
 class OpenSeedsTest {
     @Test

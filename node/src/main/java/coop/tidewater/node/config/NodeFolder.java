@@ -34,7 +34,7 @@ public record NodeFolder(Path path) {
     /**
      * Vectors are a hundred times too slow to use until they are compiled, so they should not wait their turn: journal 810. A busy
      * compiler takes first, and never drops, a method that its caller waits for. By default it also stops profiling,
-     * so that not even the hottest method could come to wait: journal/bug-v4-a-starved-node-had-no-vectors.md.
+     * so that not even the hottest method could come to wait: journal/bugs/bug-v4-a-starved-node-had-no-vectors.md.
      */
     private static final List<String> VECTORS_FIRST = List.of(
             "-XX:Tier3DelayOn=10000",

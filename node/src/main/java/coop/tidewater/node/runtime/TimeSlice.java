@@ -13,7 +13,7 @@ import java.util.Map;
 
 /**
  * Whatever its niceness, a thread that wakes waits for the running one to finish its slice of some 3 ms, unless its own slices are
- * shorter. Any thread may ask for those. Linux before 6.12 ignores it. See journal/v4-a-starved-node.md.
+ * shorter. Any thread may ask for those. Linux before 6.12 ignores it. See journal/decisions/v4-a-starved-node.md.
  */
 @SuppressWarnings("restricted")
 final class TimeSlice {
