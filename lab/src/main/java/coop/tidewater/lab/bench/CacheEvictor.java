@@ -47,7 +47,7 @@ final class CacheEvictor implements AutoCloseable {
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type);
     }
 
-    private void evictAllIn(Path folder) {
+    void evictAllIn(Path folder) {
         try (Stream<Path> files = Files.walk(folder)) {
             files.filter(Files::isRegularFile).forEach(this::evict);
         } catch (IOException | UncheckedIOException _) {
