@@ -11,5 +11,8 @@
  * Curve                 one point in each lane
  * Field, Scalars        numbers modulo the prime, on generated kernels; and modulo the group's order
  * </pre>
+ *
+ * <p>Each signature is weighted with 127 secret bits, which bounds the chance that a forgery passes. The library confirms every
+ * rejection and one acceptance in 256, and takes over after a single disagreement.
  */
 package coop.tidewater.verifier;
