@@ -11,7 +11,8 @@ const TARGET = "../node/src/main/resources/coop/tidewater/node/api/";
 
 function bundle(entry: string): string {
   const target = ["chrome111", "firefox115", "safari16.4"];
-  const { outputFiles } = buildSync({ entryPoints: [entry], bundle: true, minify: true, write: false, target });
+  const define = { "import.meta.resolve": "undefined" };
+  const { outputFiles } = buildSync({ entryPoints: [entry], bundle: true, minify: true, write: false, target, define });
   return outputFiles.map((file) => file.text).join("");
 }
 

@@ -13,6 +13,8 @@ const LONE_EXCHANGES = 3;
 const GATHERING_MILLIS = 5;
 /** It also waits a millisecond for each request of the last beat, but well within the time that a node has to acknowledge. */
 const MOST_GATHERING_MILLIS = 200;
+/** In two beats. A member's own device seldom has so many. */
+const BUSY_REQUESTS = 16;
 /** Half of what a node takes, which leaves room for the largest request to go in last. */
 const MOST_BYTES = 128 << 10;
 const PASS_BYTES = 400;
@@ -81,6 +83,11 @@ export class Gatherer {
   #gathered = 0;
   #gatheredBefore = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
+
+  /** Whether requests have lately had to share. */
+  get isBusy(): boolean {
+    return this.#gatheredBefore + this.#gathered > BUSY_REQUESTS;
+  }
 
   /** Those with the same `send` may share an exchange. */
   add(party: Party, send: Send): void {

@@ -51,7 +51,7 @@ export class NodeLink {
   /** The same, for replies that need no block. */
   async replies(requests: readonly Request[], attempt: Try): Promise<LooseClaim[]> {
     const claims = await this.visit.run((pass) => this.#exchange(requests, attempt, pass), {
-      account: requests[0] && accountOf(requests[0]),
+      account: () => requests[0] && accountOf(requests[0]),
       needsPass: areReads(requests),
       provedTime: () => this.#provedTime(attempt.signal),
     });
@@ -119,6 +119,7 @@ export class NodeLink {
 
   async #follow(response: Response, exchange: Exchange, rosters: number): Promise<void> {
     let anchor: Anchor | undefined;
+    let used: Anchor | undefined;
     // A node that does not have our newest epoch sends all of its own.
     let endingEpochs = [0n, BigInt(rosters - 1)];
     let told = this.verifier;
@@ -126,8 +127,11 @@ export class NodeLink {
       for (const frame of frames) {
         if (frame.kind === "genesis") await this.verifier.learnGenesis(frame.genesis);
         else if (frame.kind === "taken") exchange.taken(frame.tag);
-        else if (frame.kind === "reply") exchange.replied(frame.tag, frame.reply, anchor);
-        else if (frame.kind === "nextEpoch") {
+        else if (frame.kind === "reply") {
+          if (anchor && anchor !== used && this.gatherer.isBusy) await this.verifier.checkAhead(anchor);
+          used = anchor;
+          exchange.replied(frame.tag, frame.reply, anchor);
+        } else if (frame.kind === "nextEpoch") {
           const { epoch } = frame.edit.last.header;
           prove(endingEpochs.includes(epoch), "reply", "it sent a change of roster out of turn");
           endingEpochs = [epoch + 1n];

@@ -285,7 +285,6 @@ export class Verifier {
   checkHeader(certified: CertifiedHeader): void {
     const { header, certificate } = certified;
     const roster = this.roster(header.epoch);
-    const { seats } = roster;
     const start = this.#change(Number(header.epoch) - 1)?.last.header;
     prove(!start || header.height > start.height, "roster", "it was signed by nodes whose term had not begun");
     const end = this.#change(Number(header.epoch))?.last.header;
@@ -302,7 +301,24 @@ export class Verifier {
       this.#lastChecked = certified;
       return;
     }
+    prove(this.#keys.signed(...this.#claimOf(certified)), "signature", "the nodes' signature does not match it");
+    if (this.#checked.size >= MAX_REMEMBERED_HEADERS) this.#checked.clear();
+    this.#checked.add(name);
+    this.hasRunUntil(header.time);
+  }
 
+  /** Does the slow part of `checkHeader` on another thread, if it can. It believes nothing, and leaves all complaints to that. */
+  async checkAhead({ header, certificate }: Anchor): Promise<void> {
+    if (!certificate || this.#checked.has(toHex(CertifiedHeader.encode({ header, certificate })))) return;
+    try {
+      await this.#keys.checkAhead(...this.#claimOf({ header, certificate }));
+    } catch {}
+  }
+
+  /** Which keys are said to have signed, what, and their signature. */
+  #claimOf({ header, certificate }: CertifiedHeader): [Uint8Array[], Uint8Array, Uint8Array] {
+    const roster = this.roster(header.epoch);
+    const { seats } = roster;
     prove(certificate.signers.length <= Math.ceil(seats.length / 8), "signers", "it names a signer who has no seat");
     const keys = signerIndices(certificate).map((index) => {
       const seat = seats[index];
@@ -310,17 +326,8 @@ export class Verifier {
       return seat.blockKey;
     });
     prove(keys.length >= supermajority(seats.length), "signers", "too few of the nodes signed it");
-    const epochId = roster.version === 1n ? this.network : this.#idAfter(start).hash;
-    const isSigned = this.#keys.signed(
-      keys,
-      shareMessage(roster, epochId, blockHash(this.network, header)),
-      certificate.signature,
-    );
-    prove(isSigned, "signature", "the nodes' signature does not match it");
-
-    if (this.#checked.size >= MAX_REMEMBERED_HEADERS) this.#checked.clear();
-    this.#checked.add(name);
-    this.hasRunUntil(header.time);
+    const epochId = roster.version === 1n ? this.network : this.#idAfter(this.#endOf(Number(header.epoch) - 1)).hash;
+    return [keys, shareMessage(roster, epochId, blockHash(this.network, header)), certificate.signature];
   }
 
   /** Whether that block is yet to be settled, since a rescue under version 1 may have abandoned it. Nodes do that since version 3. */

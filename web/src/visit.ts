@@ -60,6 +60,13 @@ export class ReadingKeys {
 const isSame = (one: ReadingKey, other: ReadingKey) =>
   one.account === other.account && equal(one.key.publicKey, other.key.publicKey);
 
+interface Errand {
+  /** Whose key is the likeliest. Most requests need none, so it is found only then. */
+  readonly account?: () => bigint | undefined;
+  readonly needsPass: boolean;
+  readonly provedTime: () => Promise<bigint>;
+}
+
 /** The passes that a client shows to one node. It signs none until that node has asked for one. */
 export class Visit {
   wasAsked = false;
@@ -73,12 +80,13 @@ export class Visit {
   ) {}
 
   /** Asks with one key after another, for as long as that may help. `provedTime` is for a device whose clock is behind. */
-  async run<T>(
-    ask: (pass?: Pass) => Promise<T>,
-    { account, needsPass, provedTime }: { account?: bigint; needsPass: boolean; provedTime: () => Promise<bigint> },
-  ): Promise<T> {
-    const untried = this.keys.for(account);
-    let reader = needsPass && (this.wasAsked || this.keys.isPrivate) ? untried.shift() : undefined;
+  async run<T>(ask: (pass?: Pass) => Promise<T>, { account, needsPass, provedTime }: Errand): Promise<T> {
+    let untried: ReadingKey[] | undefined;
+    const nextReader = () => {
+      untried ??= this.keys.for(account?.());
+      return untried.shift();
+    };
+    let reader = needsPass && (this.wasAsked || this.keys.isPrivate) ? nextReader() : undefined;
     for (let knowsTheTime = false; ; ) {
       try {
         return await ask(reader && (await this.#passOf(reader)));
@@ -91,7 +99,7 @@ export class Visit {
           knowsTheTime = true;
         } else {
           if (reader && error.reason === "no-pass") throw error;
-          reader = untried.shift();
+          reader = nextReader();
           if (!reader) throw error;
         }
       }

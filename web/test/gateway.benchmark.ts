@@ -1,13 +1,16 @@
 /**
  * A gateway's rate by the guide's plain call, `member.act`, against four real nodes:
  *
- *     npx tsx test/gateway.benchmark.ts MEMBERS OPEN SECONDS
+ *     npm run build:library && npx tsx test/gateway.benchmark.ts MEMBERS OPEN SECONDS
  *
  * So many members pay one another, with OPEN calls under way at a time.
  */
 import assert from "node:assert/strict";
 import { Network } from "../browser/network.ts";
-import { Client, Member, type Operation, provePossession, SigningKey } from "../src/index.ts";
+import type { Member, Operation } from "../src/index.ts";
+
+// The library as it is installed. Run from its sources, it would have every closure given a name as it is made.
+const library: typeof import("../src/index.ts") = await import(new URL("../dist/index.js", import.meta.url).href);
 
 const [memberCount = 200, open = 1_000, seconds = 20] = process.argv.slice(2).map(Number);
 const WARM_UP_MILLIS = 15_000;
@@ -24,12 +27,12 @@ async function done(member: Member, operation: Operation): Promise<bigint> {
 async function enrolMembers(network: Network): Promise<Member[]> {
   const steward = network.member("steward");
   await network.decide({ kind: "issue", recipient: steward.account, amount: FUNDS * BigInt(memberCount) });
-  const gateway = new Client({ network: network.id, nodes: network.urls });
+  const gateway = new library.Client({ network: network.id, nodes: network.urls });
   return inLanes(memberCount, async () => {
-    const key = SigningKey.generate();
-    const account = await done(steward, { kind: "enrol", newKey: await provePossession(key) });
+    const key = library.SigningKey.generate();
+    const account = await done(steward, { kind: "enrol", newKey: await library.provePossession(key) });
     await done(steward, { kind: "transfer", recipient: account, amount: FUNDS });
-    return new Member(gateway, account, key);
+    return new library.Member(gateway, account, key);
   });
 }
 

@@ -16,5 +16,8 @@ test("a device whose clock is behind gets a private node's proof that its action
 
   const visit = new Visit(new Uint8Array(32), NODE, keys);
 
-  assert.equal(await visit.run(ask, { account: 1n, needsPass: false, provedTime: async () => blockTime }), "the proof");
+  assert.equal(
+    await visit.run(ask, { account: () => 1n, needsPass: false, provedTime: async () => blockTime }),
+    "the proof",
+  );
 });
