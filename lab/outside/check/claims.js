@@ -1,4 +1,4 @@
-// Invoices, months of rent and refunds, as docs/MEMBERS.md and docs/PROTOCOL.md, "Debts", give them. No record lasts 400 days, or has a rent with a long name.
+// Invoices, months of rent and refunds, as docs/MEMBERS.md and the comment on protocol.claim give them. No record lasts 400 days, or has a rent with a long name.
 import { fromHex, sha256, text } from '../protocol/encoding.js';
 import { folded, openMonths } from './names.js';
 

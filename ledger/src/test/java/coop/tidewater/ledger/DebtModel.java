@@ -32,7 +32,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
- * What people owe each other, and what each way of paying must do about it. It follows docs/MEMBERS.md and docs/PROTOCOL.md, and shares
+ * What people owe each other, and what each way of paying must do about it. It follows docs/MEMBERS.md and the comment on protocol.claim, and shares
  * no code with the rules. Change it only to follow those pages.
  */
 final class DebtModel {

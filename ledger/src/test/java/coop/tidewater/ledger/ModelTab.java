@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** All that one account owes another under one name, as docs/MEMBERS.md tells it. It has no quota, and keeps every month. */
+/** All that one account owes another under one name, as the comment on protocol.claim tells it. It has no quota, and keeps every month. */
 final class ModelTab {
     private static final int REMEMBERED_DAYS = 400;
 
