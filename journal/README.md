@@ -451,5 +451,6 @@ The subjects:
 - [585](decisions/585-ci-side-by-side.md) CI side by side
 - [870](decisions/870-a-manual-instead-of-a-notebook.md) A manual instead of a notebook
 - [875](decisions/875-a-first-day-with-the-manual.md) A first day with the manual
+- [A shorter manual, and a newcomer's reading](decisions/v4-a-shorter-manual.md): Where things went, why it misses 28,000 words, and the words that needed a glossary
 - [CI from one queue](decisions/v4-ci.md)
 - [Five flat packages split, and codecs declared once](decisions/v4-packages-and-declared-codecs.md)

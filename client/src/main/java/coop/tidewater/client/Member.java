@@ -11,8 +11,8 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Signs for one account, giving each action the next number. It is thread-safe. Two devices that sign for one account
- * at the same time must start far apart, or one of each two actions with the same number will be turned away.
+ * Signs for one account, giving each action the next number (nonce). It is thread-safe. Two devices that sign for one account
+ * at the same time must start from numbers far apart, or one of each two actions with the same number will be turned away.
  */
 public final class Member {
     /** An action whose outcome is unknown is either applied within this time, or provably never. */

@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one place that says what state a node is in. The door, {@code /ready}, the metrics and the log go by its {@link #status}, and the
+ * The one place that says what state a node is in. The API, {@code /ready}, the metrics and the log go by its {@link #status}, and the
  * {@link Supervisor} by its {@link #state}. The replica's thread tells it what it sees, and any thread may ask.
  */
 public final class Lifecycle {

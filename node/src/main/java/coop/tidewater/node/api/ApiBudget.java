@@ -36,7 +36,7 @@ public record ApiBudget(
         return new ApiBudget(memoryBytes, connections, uplinkBytesPerSecond, peerBytesSent, isCongested);
     }
 
-    /** For a door with no peers behind it. */
+    /** For a client API with no peers behind it. */
     public static ApiBudget withAnyUplink() {
         return of(Long.MAX_VALUE, () -> 0, () -> false);
     }

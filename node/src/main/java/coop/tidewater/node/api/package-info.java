@@ -13,5 +13,10 @@
  * explorer/   the feed, the graph and the search of spaces
  * http/       sockets, TLS, HTTP and WebSockets
  * </pre>
+ *
+ * <p>An action goes from a {@code Caller} (a connection) to the {@code ActionValidator}, then to {@code PendingActions}, and through
+ * the {@code Host} (the rest of the node) into the mempool. On that way a {@code Ticket} is a request with its reply channel, and has
+ * nothing to do with an event's lottery ticket. A <em>repeat</em> is a client's retry. The rank {@code HUB} is that of a gateway or
+ * proxy: a connection with many recent receipts.
  */
 package coop.tidewater.node.api;

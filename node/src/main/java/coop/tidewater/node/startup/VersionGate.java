@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 
-/** Stops a node at the door of an epoch whose version of the protocol its release does not speak. */
+/** Stops a node before an epoch whose version of the protocol its release does not speak. */
 public record VersionGate(DataFolder data, Threads threads) {
     /** If not, the node has halted, and says what to install. */
     public boolean admits(Roster roster) {

@@ -21,10 +21,10 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Something that a member asks for, signed. It carries its public key, so whether the signature holds depends on its
+ * A transaction: something that a member asks for, signed. It carries its public key, so whether the signature holds depends on its
  * bytes alone; whether that key speaks for the signer is decided at the action's place in the order.
  *
- * <p>An action is applied at most once because each of a signer's {@linkplain #number() numbers} can be used once. They
+ * <p>An action is applied at most once because each of a signer's {@linkplain #number() numbers} (nonces) can be used once. They
  * may be used in any order, and with gaps.
  */
 public final class Action implements Transaction {

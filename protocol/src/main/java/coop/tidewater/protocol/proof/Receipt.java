@@ -7,7 +7,7 @@ import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 
-/** Proof, good for ever and offline, that an action has its final position and outcome. */
+/** Proof of an action's position in the total order, and of its outcome: a Merkle path to a certified header. It verifies offline. */
 public record Receipt(Inclusion inclusion, CertifiedHeader block) {
     public Hash actionId() {
         return inclusion.actionId();

@@ -30,7 +30,7 @@ import java.util.function.LongFunction;
  * of the certified state, and the rules at the action's place in the order.
  *
  * <p>The rules allow an overdraft, and entry nodes do not. So what was on its way when a limit was reached still takes
- * its position and is paid for, and a flood shuts the door on its sender until all of it has been refilled.
+ * its position and is paid for, and a flood shuts its sender out until all of it has been refilled.
  *
  * <p>The last eighth of each of a co-op's allowances is kept for its modest accounts, so that a few cannot spend it all.
  */

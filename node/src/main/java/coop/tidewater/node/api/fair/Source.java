@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Whose turn a connection's requests take, before any signature says whose they are. Everything at the door is divided
+ * Whose turn a connection's requests take, before any signature says whose they are. All of the client API is divided
  * along one path: among ranks, then address prefixes, then addresses, and behind one address again among ranks and then
  * connections. Addresses are cheap, so it is the rank that keeps a proxy's service when a thousand strangers crowd in, from
  * elsewhere or from behind the same address. Only its connection's thread uses it.
@@ -19,7 +19,7 @@ public final class Source {
     private static final double EARNINGS_MEMORY_MILLIS = 60_000;
     private static final long DOOR_MEMORY_MILLIS = 1_000;
 
-    /** A hub whose co-op changed with each receipt would get a new share for each turn, and no weight below that would count. */
+    /** A gateway whose co-op changed with each receipt would get a new share for each turn, and no weight below that would count. */
     private static final long COOP_KEPT_MILLIS = 10_000;
 
     private static final FairShare ANY_COOP = FairShare.equal("any");
@@ -77,7 +77,7 @@ public final class Source {
 
         private final Earnings earnings = new Earnings();
 
-        /** That of a recent receipt. Prefixes are cheap too, so hubs that serve only one co-op have one share between them. */
+        /** That of a recent receipt. Prefixes are cheap too, so gateways that serve only one co-op have one share between them. */
         private volatile FairShare coop = ANY_COOP;
 
         private long coopUntilMillis;

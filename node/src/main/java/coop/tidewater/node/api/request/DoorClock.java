@@ -2,7 +2,7 @@ package coop.tidewater.node.api.request;
 
 import java.util.concurrent.TimeUnit;
 
-/** The time at the door, real or simulated. It never goes back and is never negative. Any thread may read it. */
+/** The client API's time, real or simulated. It never goes back and is never negative. Any thread may read it. */
 @FunctionalInterface
 public interface DoorClock {
     long nowNanos();

@@ -22,7 +22,7 @@ import java.util.function.Function;
 final class Lanes {
     /**
      * @param turnsAtOnce more than one for work that mostly waits
-     * @param hubsTurnsAtOnce how many turns a hub's lane may have asked for, so that it still waits in the scheduler while it is served
+     * @param hubsTurnsAtOnce how many turns a gateway's lane may have asked for, so that it still waits in the scheduler while it is served
      * @param leastForAnotherTurn how many requests must wait for that. Where turns gather, one that waited for the last to end would gather twice
      * @param work ends with the nanoseconds that its client is charged beyond those of the call
      */

@@ -38,12 +38,12 @@ final class Triage {
     private final DoorLoop loop;
     private final Source source;
 
-    /** A long line of a hub's requests waits for nothing but the I/O thread. A pause of that thread is not enough. */
+    /** A long line of a gateway's requests waits for nothing but the I/O thread. A pause of that thread is not enough. */
     private final Spell behindInReading = new Spell();
 
     private final Spell behindInSending = new Spell();
 
-    /** A hub has had something unsent all that time. */
+    /** A gateway has had something unsent all that time. */
     private final Spell unread = new Spell();
 
     private long salt;

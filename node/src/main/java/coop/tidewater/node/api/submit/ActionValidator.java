@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** The checks that an action passes, on the intake threads, before the {@link PendingActions} takes it. */
+/** The checks that an action passes, on a pool of threads, before it may enter the mempool. {@link PendingActions} then takes it. */
 public final class ActionValidator {
     /** For a signer that has no account, whose action goes no further. */
     private static final Affiliation NONE = new Affiliation(0, 1);

@@ -29,9 +29,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
 /**
- * The actions that this node has taken, and the clients who wait for their receipts. One thread, the desk's, changes it.
+ * The actions that this node has taken, and the clients who wait for their receipts. Only one thread changes it, the <em>desk</em>.
  *
- * <p>Once the host has an action, its clients are never told "refused" unless the host itself gives it back: they get a
+ * <p>Once the mempool has an action, its clients are never told "refused" unless the mempool itself gives it back: they get a
  * receipt, a proof that there can be none, or "outcome unknown".
  */
 public final class PendingActions {
