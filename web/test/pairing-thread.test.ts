@@ -30,20 +30,19 @@ test("what was checked ahead is judged as it would have been", async (t) => {
   const verifier = new Verifier(coops.network);
   await verifier.learnGenesis(coops.genesis);
   const forgeries = [
+    signedWith(good, new Uint8Array(48).fill(0xff)),
     signedWith(good, other.certificate.signature),
     { header: other.header, certificate: good.certificate },
     { header: good.header, certificate: { ...good.certificate, signers: Uint8Array.of(0b0111) } },
     coops.certify(good.header, coops.roster, [0, 1]),
   ];
-  const noPoint = signedWith(good, new Uint8Array(48).fill(0xff));
 
-  await Promise.all([noPoint, ...forgeries, good, good].map((each) => verifier.checkAhead(each)));
+  await Promise.all([...forgeries, good, good].map((each) => verifier.checkAhead(each)));
 
   // Neither the repeat nor the one with too few signers gets so far.
-  assert.deepEqual(verdicts(), [undefined, false, false, false, true]);
+  assert.deepEqual(verdicts(), [false, false, false, false, true]);
   verifier.checkHeader(good);
   for (const forgery of forgeries) assert.throws(() => verifier.checkHeader(forgery), Unproved);
-  assert.throws(() => verifier.checkHeader(noPoint));
 });
 
 test("a busy client uses the thread, and a forged certificate fails only its own action", async (t) => {
