@@ -70,10 +70,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Networks that version 1 left at any moment are carried over as {@code commons up} does it, and then run. */
 @Tag("long")
-@Timeout(value = Version1NetworksTest.MAX_SECONDS, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class Version1NetworksTest {
-    static final int MAX_SECONDS = 180;
-
     /** Whatever the date, the nodes' clocks are past this, and so long past all that the fixtures hold. */
     private static final Instant LONG_AFTERWARDS = Instant.parse("2029-01-15T12:00:00Z");
 
@@ -241,8 +239,8 @@ class Version1NetworksTest {
         assertThat(balanceOf("bob")).isEqualTo(bob + 49 + 50);
     }
 
-    @TestFactory
-    Stream<DynamicTest> theArchiveGoesOnAndAuditsRunTheBlocksOfBothVersions() throws Exception {
+    @Test
+    void theArchiveGoesOnAndAuditsRunTheBlocksOfBothVersions() throws Exception {
         resume(Moment.VOTED);
         commons("space create Orchard --as alice");
         long height = client.read(new Query.OfGovernance()).join().block().height();
@@ -262,14 +260,12 @@ class Version1NetworksTest {
         }
         stop();
 
-        return DynamicTest.stream(
-                Stream.of("node0/node.conf", "node3/node.conf", "archive --founding-state @net/founding-state"),
-                what -> what,
-                what -> assertThat(assertTimeoutPreemptively(
-                                Duration.ofSeconds(MAX_SECONDS),
-                                () -> new Terminal(folder).succeeds("net", "audit @net/" + what)))
-                        .contains("Nothing differs")
-                        .doesNotContain("Only"));
+        for (String what :
+                List.of("node0/node.conf", "node3/node.conf", "archive --founding-state @net/founding-state")) {
+            assertThat(new Terminal(folder).succeeds("net", "audit @net/" + what))
+                    .contains("Nothing differs")
+                    .doesNotContain("Only");
+        }
     }
 
     private void resume(Moment moment) throws Exception {

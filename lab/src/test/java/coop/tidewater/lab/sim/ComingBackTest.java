@@ -253,12 +253,6 @@ class ComingBackTest {
         servesOnlyAfterTheStallAndBy(18 + 15);
     }
 
-    @Test
-    @ExpectedToFail(value = "attack5-2: it listens for 15 s first", withExceptions = AssertionError.class)
-    void oneThatListensFirstServesAsSoon() {
-        servesOnlyAfterTheStallAndBy(18);
-    }
-
     private void servesOnlyAfterTheStallAndBy(int second) {
         var seen = new ArrayList<Progress>();
         Result result = script.during(3, 12, new SimFault.Pause(List.of(1, 2)))

@@ -48,7 +48,7 @@ public final class PooledSignatures implements Executor {
     private int waitingActions;
 
     private final AtomicInteger requestsSinceBegun = new AtomicInteger();
-    private volatile long cleanNanosEach = Long.MAX_VALUE;
+    private volatile long cleanNanosEach;
 
     /** @param loop keeps the time. It must take tasks from every thread that gives this one turns */
     public PooledSignatures(IoThread loop, Executor threads, ActionVerifier verifier, IntSupplier seats) {
@@ -144,7 +144,7 @@ public final class PooledSignatures implements Executor {
         return verifier.verifies(action);
     }
 
-    /** A forgery slows its whole batch. Its sender is fined, and the others pay no more than in the last batch that had none. */
+    /** A forgery slows its whole batch. Its sender is fined, and the others pay no more than in the last batch that had none, or nothing before one. */
     private long priceOf(boolean[] isGood, long batchNanos) {
         if (isGood.length == 0) {
             return 0;

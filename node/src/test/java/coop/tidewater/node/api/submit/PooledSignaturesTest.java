@@ -39,7 +39,28 @@ class PooledSignaturesTest implements IoThread {
 
     @Test
     void aForgeryCostsNoOtherTurnItsTime() {
-        var slowIfSpoilt = new Ed25519Verifier() {
+        PooledSignatures pool = poolOn(slowIfSpoilt());
+        List.of(good(), good(), good(), FORGED).forEach(action -> offer(pool, action));
+
+        runTasks();
+
+        assertThat(nanos).as("the second batch was spoilt").hasValue(6);
+        assertThat(verdicts).map(PooledSignatures.Verdicts::nanos).startsWith(1L, 1L, 1L);
+    }
+
+    @Test
+    void norInTheVeryFirstBatch() {
+        PooledSignatures pool = poolOn(slowIfSpoilt());
+        List.of(good(), FORGED).forEach(action -> offer(pool, action));
+
+        runTasks();
+
+        assertThat(nanos).as("the batch was spoilt").hasValue(4);
+        assertThat(verdicts.getFirst().nanos()).isLessThanOrEqualTo(1);
+    }
+
+    private Ed25519Verifier slowIfSpoilt() {
+        return new Ed25519Verifier() {
             @Override
             public int goodBatchSize() {
                 return 2;
@@ -51,13 +72,6 @@ class PooledSignaturesTest implements IoThread {
                 return Ed25519Verifier.ONE_BY_ONE.verify(signed);
             }
         };
-        PooledSignatures pool = poolOn(slowIfSpoilt);
-        List.of(good(), good(), good(), FORGED).forEach(action -> offer(pool, action));
-
-        runTasks();
-
-        assertThat(nanos).as("the second batch was spoilt").hasValue(6);
-        assertThat(verdicts).map(PooledSignatures.Verdicts::nanos).startsWith(1L, 1L, 1L);
     }
 
     @Test
