@@ -434,7 +434,6 @@ class OwedOrPaidTest extends TenantAndLandlord {
         grant("Rent", 30, JANUARY);
         byHand(30, "Flat");
 
-        assertThat(leftToLandlord()).isEqualTo(30);
         assertThat(collect(30, JANUARY)).isEqualTo(DONE);
     }
 

@@ -5,6 +5,7 @@ import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,7 @@ public record LineGroup(long account, int count, Numbers signed, LinePage page) 
         static Numbers decode(Decoder in) {
             long length = in.varint();
             long from = length == 0 ? 0 : in.varint();
+            MalformedException.require(from <= Long.MAX_VALUE - length, "a range of numbers is too long");
             return new Numbers(from, from + length);
         }
 

@@ -96,6 +96,7 @@ enum FuzzTarget {
             () -> Specimens.vectors("sealedPosts").flatMap(FuzzTarget::keyNotesIn),
             input -> canonical(input, KeyNote::decode, (note, out) -> out.raw(note.bytes()))),
     STORED_RECORD(Specimens::records, FuzzTarget::storedRecord),
+    ANY_WIRE_TYPE(AnyWireType::seeds, AnyWireType::read),
     EVENT_LOG(() -> LogFuzzing.seeds(Specimens.events()), input -> LogFuzzing.read(input, NETWORK));
 
     private static final long FREE_ALLOCATION_BYTES = 1 << 20;

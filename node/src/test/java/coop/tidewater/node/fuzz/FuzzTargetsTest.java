@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The quick share of {@code lab/fuzz}: the seeds, the same blind changes to them every time, and all that the fuzzer has found. */
 class FuzzTargetsTest {
     private static final int CHANGES_PER_TARGET = 1500;
+    private static final int CHANGES_PER_SEED = 10;
     private static final Path FINDINGS = Path.of("src/test/resources/fuzz-findings.txt");
     private static final byte[] LARGEST_NUMBER = HexFormat.of().parseHex("ffffffffffffffff7f");
 
@@ -26,7 +27,7 @@ class FuzzTargetsTest {
         List<byte[]> seeds = target.seeds();
         assertThat(seeds.stream().filter(target::check)).isNotEmpty();
         var random = new SplittableRandom(1);
-        for (int i = 0; i < CHANGES_PER_TARGET; i++) {
+        for (int i = 0; i < Math.max(CHANGES_PER_TARGET, CHANGES_PER_SEED * seeds.size()); i++) {
             check(target, changed(seeds.get(i % seeds.size()), random));
         }
     }
