@@ -86,6 +86,7 @@ An id such as `clients-3` names the search that found the bug. Searches of diffe
 - [k-63](bug-k-63-a-storm-of-handshakes.md) A stall starts a storm of TLS handshakes that lasts as long as the load
 - [k-83](bug-k-83-actions-carried-for-nothing.md) A member had each node carry 5 MiB an hour for nothing
 - [k-84, k-85 and k-88 to k-90](bug-k-84-floods-that-stay.md) Floods that stay
+- [A forgery in the first batch](v4-a-forgery-in-the-first-batch.md) was charged to the other connections
 - [k-85](bug-k-85-a-flood-pushed-peers-out.md) A flood from hundreds of networks kept peers from linking
 - [k-86, k-83, k-92 and k-95](bug-k-86-crowded-blocks-and-small-leaks.md) Crowded blocks, small leaks and nuisances
 - [k-86](bug-k-86-pay-runs-crowded-out.md) A dozen co-ops kept all others' pay runs out of every block

@@ -15,9 +15,9 @@ Each pair of histories below has the same state and actions, so no rule can allo
 
 | The theft | The honest history |
 |---|---|
-| The steward who made a link opens it. `InvitationsTest.noStewardCanTakeItsCredits` is expected to fail | The member opens it. The ledger knows nothing else of her |
+| The steward who made a link opens it. `InvitationsTest` shows it | The member opens it. The ledger knows nothing else of her |
 | An invitation of version 1 is opened years later | A member who was enrolled by code rotates her key. Version 1 wrote the same record for both |
-| A key that left its account under version 1 opens a second, empty one (k-39). `FormerKeysTest` is expected to fail | A new key opens its first. Version 1 left the same state, and no rule can read its blocks, which a node may lack |
+| A key that left its account under version 1 opens a second, empty one (k-39). `FormerKeysTest` shows it | A new key opens its first. Version 1 left the same state, and no rule can read its blocks, which a node may lack |
 | A steward lends the whole ceiling to an accomplice | The co-op's only steward lends it to its shop |
 | A thief votes with the owner's key and one of two guardians | The owner votes with one guardian, while a thief has her other key and the second guardian is away |
 | A thief votes with a trustee's first key | That trustee votes |

@@ -27,7 +27,7 @@ The browser test of news covers k-36, and `LostSnapshotTest` k-65. The finds who
 
 **The model of debts** agreed on 9,999 of 10,000 fresh seeds at `752428d1`. Seed 5002794 shows a refund that version 2 deleted (model-8).
 
-**Tests that a second reader calls looser than they were.**
+**Tests that a second reader calls looser than they were.** Each has since got [a verdict](v4-looser-tests-and-limits.md).
 - The simulator gives nodes longer after a smuggled flood, and seed 10100180 passes only by that.
 - `Version1NetworksTest`'s three audits have a time limit each. `KeysBeforeTheVoteTest` lost two cases. Two cases of `ComingBackTest` keep their old times only without the 15 s of listening, and are expected to fail with it.
 - Most tests of the ledger run in a network named `Demo`, and so never meet k-76's rule.
