@@ -1,21 +1,34 @@
 # A lost key whose payment was on its way
 
-Found by a model that had not written the port. Both faults need a `port.db` that is lost or older.
+Found by a model that had not written the port. Each fault needs a `port.db` that is lost or older.
 
 | Fault | Cause | Test in `PortTest`, seen to fail |
 |---|---|---|
-| **A key paid twice.** Its first action was held up, the repeat was signed anew, and both applied | The statement was searched while that action could still apply | `aKeyThatWasOnItsWayWhenTheStoreWasLostIsNotPaidAgain` |
+| **A key paid twice.** Its first action was held up, the repeat was signed anew, and both applied | The statement was searched while that action could still apply | `aKeyThatWasOnItsWayWhenItsWholeFolderWasLostIsNotPaidAgain` |
 | **A paid key got 402,** so a till would take cash as well | A deadline that passed during the search was stored as *unsent* | `aStoreThatLacksAPaidKeyDoesNotCallItUnpaidAtTheDeadline` |
+| The same, from a copy that had the key's first action, and lacked the one that was signed in its place | Only new keys were looked for on the statement | `anOldStoreDoesNotCallAKeyUnpaidThatWasSignedAnewAndPaid` |
 
-**The fix.** `port.trace` holds how many writes the store has had, and the last expiry among its open actions. It is synced after each commit, before anything is sent. A store
-with fewer writes knows that it has lost keys, and searches only a block that is later than that expiry. Until then new keys get 503. If nothing was open, nothing waits.
+**The first fix was half a fix.** A second file, `port.trace`, told a store that it had lost keys, and until when their actions could apply. A folder that is lost or put back as a whole
+has no such witness, and the guide said to wait eleven minutes. No file can do better: a copy of a running mirror's folder is the same as the folder of one that was killed.
 
-A deadline now gives 503, and stores nothing, if it cuts the search short while there is a sign of a loss: the trace, or a payment that the store lacks.
+**The fix.** Each start takes itself for such a copy. For each key that it pays with, it lets its stored open actions finish, applies one *fence*, and searches the statement only then.
+The ledger keeps a key's highest fence, and refuses its payments with lower numbers. So a lost action is either on the statement, or never pays. A fence must be 2^30 above all used numbers,
+and the ledger checks that, so a node that shows an old account cannot make it too low. A rescue may undo a fence, so a new history gets a new one. `port.trace` is gone.
 
 | Option | Why not |
 |---|---|
-| Wait out an action's life at every start | It needs no second file, and covers a whole folder. But it takes ten minutes, or actions so short-lived that none gets through an overload |
-| Sign nothing until a stall is over | It misses a node that holds an action back, and a mirror that restarts in a stall could no longer say no by the deadline |
-| Use up the numbers that the lost actions may have | They lie anywhere in a block of a thousand, and each takes an action |
+| A mark in the book of debts for each key | By calculation 29 MB for one till at 2,000 a second, even if a mark lasts only an action's ten minutes |
+| The number from the key's hash | An account keeps few ranges of used numbers |
+| Wait out an action's life at every start | It takes ten minutes, or actions so short-lived that none gets through an overload |
+| Use up the numbers that the lost actions may have | Thousands of actions at each start |
+| A fence that retires all lower numbers | It needs no new record, and was the first choice. But a thief could then void every halt of the owner's, whose only defence is a random gap in the numbers |
+| A fence in the action's format, or in the account's record | Programs on version 3's libraries could no longer read a till's transfers, or its account |
 
-**The limit.** If the whole folder is lost or put back, nothing knows of the action, and the guide says to wait. The trace costs one more sync in each shared commit. The rates were not measured again.
+**What it costs.**
+- One action for each paying account at each start, and about one block's wait for the first payment.
+- A mirror that starts in a stall answers 503 where it said *unsent*, since the key may have been paid. The test of definite answers therefore lets the port put up its fence before the nodes fall silent.
+- A payment numbered from 2^41 up reads one entry of its account's tree. Others run one more comparison. Other devices count on from the fence, so their numbers take 6 bytes.
+- A payment by the command under the same key, on its way just as the mirror starts, is refused as *fenced*.
+- The port needs a network of version 4.
+
+**What is left.** A key that was answered with 402 leaves no payment to find, so it counts as new once the store is lost.

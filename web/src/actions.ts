@@ -227,6 +227,7 @@ const WireOperation = union({
   legacyAttest: [40, { held: Reach }],
   attest: [41, { epoch: record({ number: varint, hash: Hash }), held: Reach }],
   addKey: [30, { newKey: NewKey }],
+  fence: [132, {}],
   nameReader: [90, { reader: varint, mayRead: flag }],
   vote: [31, { account: varint, motion: plainMotion }],
   recover: [32, { account: varint, newKey: NewKey }],

@@ -90,6 +90,8 @@ const CLAIM_VERDICTS = [
   "not approved",
   "no such escrow",
   "row refused",
+  "fenced",
+  "fence too low",
 ] as const;
 const POLL_AND_RECORD_VERDICTS = [
   "no such roll",

@@ -156,6 +156,7 @@ const operation = (r) =>
     106: () => ({ kind: 'cancelSchedule', account: r.varint(), schedule: schedule(r) }),
     107: () => ({ kind: 'sendSchedule', schedule: schedule(r), ...batch(r) }),
     108: () => ({ kind: 'settleEscrow', account: r.varint(), payout: payout(r) }),
+    132: () => ({ kind: 'fence' }),
     90: () => ({ kind: 'nameReader', reader: r.varint(), mayRead: r.flag() }),
     30: () => ({ kind: 'addKey', key: r.hex(), possession: r.hex(64) }),
     31: () => ({ kind: 'vote', account: r.varint(), motion: motion(r) }),

@@ -11,6 +11,9 @@ import coop.tidewater.client.Patience;
 import coop.tidewater.client.outbox.Outbox;
 import coop.tidewater.mirror.port.PortServer;
 import coop.tidewater.node.config.LoopbackPorts;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Query;
@@ -24,12 +27,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -170,17 +175,20 @@ class PortTest {
                 "unsent", _ -> new byte[0],
                 "expired", asked -> asked.request() instanceof Request.Submit ? new byte[0] : network.ask(asked));
         for (var liar : liars.entrySet()) {
-            try (var node = new FalseNode(liar.getValue());
+            String body = transfer(ALICE, BOB, 11, "");
+            var script = new AtomicReference<FalseNode.Script>(network::ask);
+            try (var node = new FalseNode(asked -> script.get().framesFor(asked));
                     LedgerClient misled = clientOf(node);
                     var first = serverOf(misled, folder)) {
-                assertThat(new PortCaller(folder, first.port())
-                                .insist("/v1/operations?deadline=5", liar.getKey(), transfer(ALICE, BOB, 1, ""))
+                var program = new PortCaller(folder, first.port());
+                awaitItsFence(program, "before-" + liar.getKey());
+                script.set(liar.getValue());
+                assertThat(program.insist("/v1/operations?deadline=5", liar.getKey(), body)
                                 .toString())
                         .contains("402", "\"outcome\":\"" + liar.getKey());
             }
             try (var second = serverOf(client, folder)) {
-                assertThat(statusOf(new PortCaller(folder, second.port())
-                                .perform(liar.getKey(), transfer(ALICE, BOB, 1, ""))))
+                assertThat(statusOf(new PortCaller(folder, second.port()).perform(liar.getKey(), body)))
                         .isEqualTo(402);
             }
         }
@@ -235,11 +243,7 @@ class PortTest {
             var program = new PortCaller(first, port.port());
             assertThat(statusOf(program.perform("early", transfer(ALICE, BOB, 1, ""))))
                     .isEqualTo(200);
-            // By another program, since closing a file gives up this one's lock of it.
-            assertThat(new ProcessBuilder("cp", first.resolve("port.db").toString(), restored.toString())
-                            .start()
-                            .waitFor())
-                    .isZero();
+            copyStore(first, restored);
             for (var each : later.entrySet()) {
                 String path = "/v1/operations" + (each.getKey().equals("bare") ? "?deadline=30" : "");
                 assertThat(statusOf(program.insist(path, each.getKey(), each.getValue())))
@@ -265,38 +269,73 @@ class PortTest {
     }
 
     @Test
-    void aKeyThatWasOnItsWayWhenTheStoreWasLostIsNotPaidAgain(@TempDir Path folder)
+    void aKeyThatWasOnItsWayWhenItsWholeFolderWasLostIsNotPaidAgain(@TempDir Path folder)
             throws IOException, InterruptedException {
         long before = balanceOf(ALICE);
-        String body = transfer(ALICE, BOB, 7, "");
-        var held = new CompletableFuture<Request.Tagged>();
+        Map<String, String> bodies = Map.of("late", transfer(ALICE, BOB, 7, ""), "early", transfer(ALICE, BOB, 8, ""));
+        var held = new ConcurrentHashMap<Long, Request.Tagged>();
         try (var node = new FalseNode(asked -> {
-                    if (asked.request() instanceof Request.Submit) {
-                        held.complete(asked);
+                    if (asked.request() instanceof Request.Submit submit
+                            && Action.of(submit.action().bytes()).operation() instanceof Operation.Transfer paid
+                            && paid.amount() <= 8) {
+                        held.put(paid.amount(), asked);
                         return new byte[0];
                     }
                     return network.ask(asked);
                 });
                 LedgerClient delayed = clientOf(node);
-                var first = serverOf(delayed, folder)) {
-            var program = new PortCaller(folder, first.port());
-            Thread.startVirtualThread(new FutureTask<>(
-                    () -> program.send(program.posting("/v1/operations?deadline=25", "in-flight", body))));
-            held.join();
+                var first = serverOf(delayed, folder.resolve("lost"))) {
+            var program = new PortCaller(folder.resolve("lost"), first.port());
+            awaitItsFence(program, "first");
+            bodies.forEach(
+                    (key, body) -> Thread.startVirtualThread(new FutureTask<>(() -> program.perform(key, body))));
+            while (held.size() < bodies.size()) {
+                Thread.sleep(10);
+            }
+            // It takes a higher number, so no later action takes one of theirs.
+            awaitItsFence(program, "last");
         }
-        Files.delete(folder.resolve("port.db"));
-        serverOf(client, folder).close();
+        network.ask(held.get(8L));
 
         try (var second = serverOf(client, folder)) {
             var program = new PortCaller(folder, second.port());
-            assertThat(program.perform("in-flight", body).toString()).contains("503", "still on its way");
-            network.ask(held.join());
-            assertThat(program.insist("/v1/operations", "in-flight", body).toString())
-                    .contains("409", "paid-before");
-            assertThat(statusOf(program.perform("next", transfer(ALICE, BOB, 1, ", \"reference\": \"Next\""))))
+            assertThat(program.perform("early", bodies.get("early")).toString()).contains("409", "paid-before");
+            assertThat(statusOf(program.perform("late", bodies.get("late")))).isEqualTo(200);
+            network.ask(held.get(7L));
+        }
+        assertThat(balanceOf(ALICE)).isEqualTo(before - 7 - 8);
+    }
+
+    @Test
+    void anOldStoreDoesNotCallAKeyUnpaidThatWasSignedAnewAndPaid(@TempDir Path folder)
+            throws IOException, InterruptedException {
+        long before = balanceOf(ALICE);
+        String body = transfer(ALICE, BOB, 9, ", \"reference\": \"Anew\"");
+        Path restored = Files.createDirectory(folder.resolve("restored"));
+        var isFirst = new AtomicBoolean(true);
+        try (var node = new FalseNode(asked -> {
+                    if (asked.request() instanceof Request.Submit submit
+                            && Action.of(submit.action().bytes()).operation() instanceof SealedTransfer
+                            && isFirst.getAndSet(false)) {
+                        copyStore(folder, restored);
+                        try (var rival = serverOf(client, folder.resolve("rival"))) {
+                            awaitItsFence(new PortCaller(folder.resolve("rival"), rival.port()), "rival");
+                        }
+                    }
+                    return network.ask(asked);
+                });
+                LedgerClient delayed = clientOf(node);
+                var first = serverOf(delayed, folder)) {
+            assertThat(statusOf(new PortCaller(folder, first.port()).insist("/v1/operations", "anew", body)))
                     .isEqualTo(200);
         }
-        assertThat(balanceOf(ALICE)).isEqualTo(before - 8);
+        try (var second = serverOf(client, restored)) {
+            assertThat(new PortCaller(restored, second.port())
+                            .perform("anew", body)
+                            .toString())
+                    .contains("409", "paid-before");
+        }
+        assertThat(balanceOf(ALICE)).isEqualTo(before - 9);
     }
 
     @Test
@@ -311,6 +350,8 @@ class PortTest {
         Files.delete(folder.resolve("port.db"));
         Map<Path, FalseNode.Script> slow = Map.of(
                 folder,
+                _ -> new byte[0],
+                folder.resolve("lost in a stall"),
                 _ -> new byte[0],
                 folder.resolve("wholly lost"),
                 asked -> asked.request() instanceof Request.EntryAt ? new byte[0] : network.ask(asked));
@@ -339,6 +380,20 @@ class PortTest {
                         Patience.STANDARD)) {
             assertThatThrownBy(() -> serverOf(other, folder).close()).hasMessageContaining("another network");
         }
+    }
+
+    /** By a payment that moves nothing. */
+    private static void awaitItsFence(PortCaller program, String key) throws IOException, InterruptedException {
+        assertThat(program.perform(key, transfer(ALICE, BOB, 5_000, "")).toString())
+                .contains("insufficient-funds");
+    }
+
+    /** By another program, since closing a file gives up this one's lock of it. */
+    private static void copyStore(Path from, Path to) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("cp", from.resolve("port.db").toString(), to.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     private interface Lane<T> {

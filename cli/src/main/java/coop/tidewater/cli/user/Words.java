@@ -9,6 +9,7 @@ import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Depart;
+import coop.tidewater.protocol.action.Fence;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
@@ -156,6 +157,7 @@ public final class Words {
                 "changes its key to " + rotate.newKey().key();
             case Operation.NameReader named ->
                 (named.mayRead() ? "may be read by " : "may not be read by ") + AccountName.of(named.reader());
+            case Fence _ -> "stops its key's earlier payments that are still on their way";
             case Operation.AddKey add -> "adds the key " + add.newKey().key();
             case Operation.Vote vote ->
                 "votes, on " + AccountName.of(vote.account()) + ", to " + AccessWords.of(vote.motion(), unit);

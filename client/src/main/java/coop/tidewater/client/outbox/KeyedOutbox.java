@@ -9,8 +9,11 @@ import coop.tidewater.client.Member;
 import coop.tidewater.client.outbox.KeyedStore.Filed;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.Receipt;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
@@ -32,8 +34,6 @@ import java.util.function.Supplier;
 public final class KeyedOutbox {
     /** Another device that signs for the same account takes a number now and then. */
     private static final int MOST_DISPLACEMENTS = 5;
-
-    private static final long NOT_YET_KNOWN = -1;
 
     /** Nothing was done, since the key was first used for something else. */
     public static final class KeyTakenException extends RuntimeException {
@@ -54,13 +54,19 @@ public final class KeyedOutbox {
     private final LostKeys lostKeys;
     private final Map<String, Flight> flights = new ConcurrentHashMap<>();
 
-    public KeyedOutbox(LedgerClient client, Outbox outbox, KeyedStore store) {
+    /** @param signers by account */
+    public KeyedOutbox(LedgerClient client, Outbox outbox, KeyedStore store, Map<Long, SigningKey> signers) {
         this.client = client;
         this.outbox = outbox;
         this.store = store;
         this.numbers = new NumberBlocks(outbox);
         this.lines = new NamedLines(client);
-        this.lostKeys = new LostKeys(client, store);
+        this.lostKeys = new LostKeys(client, outbox, store, signers);
+    }
+
+    /** Begins to look for lost keys, which the first request would have to wait for. */
+    public void prepare() {
+        lostKeys.beginSearches();
     }
 
     /**
@@ -69,7 +75,7 @@ public final class KeyedOutbox {
      * @param request a hash that is the same for each repeat
      * @param intent is asked only if the key is new. Nothing is filed if it throws, or the outbox refuses it
      */
-    public Filed perform(String key, Hash request, Supplier<Intention> intent, Optional<Deadline> deadline)
+    public Filed perform(String key, Hash request, long signer, Supplier<Intention> intent, Optional<Deadline> deadline)
             throws IOException {
         return inTurn(key, Optional.of(request), () -> {
                     Optional<Filed> earlier = store.find(key);
@@ -78,7 +84,9 @@ public final class KeyedOutbox {
                         throw new KeyTakenException();
                     }
                     return Optional.of(
-                            earlier.isPresent() ? finish(key, earlier.get()) : begin(key, request, intent, deadline));
+                            earlier.isPresent()
+                                    ? finish(key, earlier.get())
+                                    : begin(key, request, signer, intent, deadline));
                 })
                 .orElseThrow();
     }
@@ -115,10 +123,9 @@ public final class KeyedOutbox {
         }
     }
 
-    private Filed begin(String key, Hash request, Supplier<Intention> intent, Optional<Deadline> deadline)
+    private Filed begin(String key, Hash request, long signer, Supplier<Intention> intent, Optional<Deadline> deadline)
             throws IOException {
         var filed = new Filed(request, Optional.empty(), Optional.empty(), Optional.of(Ending.Never.UNSENT));
-        var payer = new AtomicLong(NOT_YET_KNOWN);
         var isUnpaid = new AtomicBoolean();
         for (int displacements = 0; ; ) {
             var opening = new AtomicReference<Opening>();
@@ -128,7 +135,6 @@ public final class KeyedOutbox {
                 draft = UnsignedAction.inTime(client, deadline, () -> {
                     Intention meant = intent.get();
                     mark.set(LostKeys.markOf(key, meant.key()));
-                    payer.set(meant.account());
                     lostKeys.requireUnpaid(meant, mark.get());
                     isUnpaid.set(true);
                     return outbox.draftAnew(meant, numbers, lines, opening::set);
@@ -137,7 +143,7 @@ public final class KeyedOutbox {
                 if (!(e.reason() instanceof OutboxException.TooLate)) {
                     throw e;
                 }
-                if (!isUnpaid.get() && lostKeys.mayHaveLostAny(payer.get())) {
+                if (!isUnpaid.get() && lostKeys.mayHaveLostAny(signer)) {
                     throw new IOException("there was no time to see whether the statement shows it as paid before", e);
                 }
                 // Or a copy of this request that comes late would pay what its caller was told is unpaid.
@@ -151,13 +157,20 @@ public final class KeyedOutbox {
             store.put(key, filed);
             Fate fate = new Dispatch(client, action).settle();
             filed = filed.endedBy(Ending.of(action, fate));
-            if (fate instanceof Fate.Displaced && ++displacements <= MOST_DISPLACEMENTS) {
+            if (hasLostItsNumber(fate) && ++displacements <= MOST_DISPLACEMENTS) {
                 numbers.giveUpBlockOf(action);
             } else if (deadline.filter(end -> client.hasLapsedEarly(action, fate, end))
                     .isEmpty()) {
                 return noted(key, filed);
             }
         }
+    }
+
+    /** Another device has taken it, or has put up a fence with the same key. */
+    private static boolean hasLostItsNumber(Fate fate) {
+        return fate instanceof Fate.Displaced
+                || (fate instanceof Fate.Applied(Receipt receipt)
+                        && receipt.outcome().verdict() == Verdict.FENCED);
     }
 
     private Filed finish(String key, Filed filed) throws IOException {
@@ -167,7 +180,12 @@ public final class KeyedOutbox {
         }
         Action action = filed.action().orElseThrow();
         lostKeys.search(action.signer());
-        return noted(key, filed.endedBy(Ending.of(action, new Dispatch(client, action).settle())));
+        Fate fate = new Dispatch(client, action).settle();
+        if (fate instanceof Fate.Lapsed || hasLostItsNumber(fate)) {
+            // An old copy of the store lacks the action that was signed in its place.
+            lostKeys.requireUnpaid(action, filed.opening());
+        }
+        return noted(key, filed.endedBy(Ending.of(action, fate)));
     }
 
     /** Any answer tells of the rescues that there have been since. */

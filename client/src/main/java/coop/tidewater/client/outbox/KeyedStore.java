@@ -7,8 +7,6 @@ import coop.tidewater.protocol.crypto.Hash;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
 
 /** What a {@link KeyedOutbox} keeps under each key. It serves one outbox, from any number of threads, and forgets nothing. */
 public interface KeyedStore {
@@ -29,14 +27,11 @@ public interface KeyedStore {
 
     /**
      * @param timeMillis of the newest of the signer's receipts here, or 0
-     * @param openNumbers of its actions that have no ending
+     * @param open its actions that have no ending
      */
-    record Extent(long timeMillis, Set<Long> openNumbers) {}
+    record Extent(long timeMillis, List<Action> open) {}
 
     Extent extentOf(long signer) throws IOException;
-
-    /** Empty unless it knows that it has lost keys. An action of one of those can apply up to this block time. */
-    OptionalLong lostUntilMillis();
 
     /** Keeps these, and gives all of the signer's that have been kept and are that recent. */
     List<Unfiled> addUnfiled(long signer, List<Unfiled> found, long sinceMillis) throws IOException;

@@ -2,6 +2,7 @@ package coop.tidewater.client.outbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerClock;
@@ -11,32 +12,39 @@ import coop.tidewater.client.Statement;
 import coop.tidewater.client.outbox.KeyedStore.Unfiled;
 import coop.tidewater.client.payments.EqualPayments;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.block.BlockBody;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.roster.HistoryId;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.stream.Gatherers;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Knows the repeat of a payment whose key the store has lost, since it is an old copy or a new one. An action's expiry ends in a mark of its
  * key, and the payer's statement shows what was paid after the store's last receipt. The mark is short, so a match on all else too makes a
- * repeat likely and not certain. It blocks, and is thread-safe. Journal: v4-trying-the-port-and-deadlines.
+ * repeat likely and not certain. A folder that was put back looks like any other, so each start puts up a fence, after which no lost action can
+ * apply, and searches only then. It blocks, and is thread-safe. Journal: v4-trying-the-port-and-deadlines.
  */
 final class LostKeys {
     private static final Duration REMEMBERED = Duration.ofDays(35);
@@ -45,26 +53,24 @@ final class LostKeys {
 
     private record Terms(long payee, long amount) {}
 
-    private record Marked(int mark, long position) {}
+    private record Marked(int mark, PublicKey key, long position) {}
 
-    private static final class OfPayer {
-        /** Null until the statement has been searched. */
-        @Nullable
-        Map<Terms, List<Unfiled>> unfiled;
+    private record Unknown(Map<Terms, List<Unfiled>> byTerms, Map<Terms, Map<Integer, List<Marked>>> byMark) {}
 
-        /** Set as soon as the search meets one. */
-        volatile boolean hasUnfiled;
-
-        final Map<Terms, Map<Integer, List<Marked>>> byMark = new HashMap<>();
-    }
+    /** A rescue may undo its fence, so it holds for one history. */
+    private record Search(HistoryId history, CompletableFuture<Unknown> found) {}
 
     private final LedgerClient client;
+    private final Outbox outbox;
     private final KeyedStore store;
-    private final Map<Long, OfPayer> payers = new ConcurrentHashMap<>();
+    private final Map<Long, SigningKey> signers;
+    private final Map<Long, Search> searches = new ConcurrentHashMap<>();
 
-    LostKeys(LedgerClient client, KeyedStore store) {
+    LostKeys(LedgerClient client, Outbox outbox, KeyedStore store, Map<Long, SigningKey> signers) {
         this.client = client;
+        this.outbox = outbox;
         this.store = store;
+        this.signers = signers;
     }
 
     /** It is keyed, since the name of an order may be its sealed reference too. */
@@ -83,33 +89,71 @@ final class LostKeys {
         return Math.floorMod(bits, LedgerClock.SHORT_MARKS);
     }
 
+    void beginSearches() {
+        signers.keySet().forEach(this::searchOf);
+    }
+
     /** It must come before any receipt of the payer's is filed, which would hide what was paid before it. */
-    Map<Terms, List<Unfiled>> search(long payer) throws IOException {
-        OfPayer known = payers.computeIfAbsent(payer, _ -> new OfPayer());
-        synchronized (known) {
-            if (known.unfiled == null) {
-                known.unfiled = unfiledOf(payer, () -> known.hasUnfiled = true).stream()
-                        .collect(groupingBy(paid -> new Terms(paid.payee(), paid.amount())));
-                known.hasUnfiled = !known.unfiled.isEmpty();
+    void search(long payer) throws IOException {
+        var _ = unknownOf(payer);
+    }
+
+    private Unknown unknownOf(long payer) throws IOException {
+        while (true) {
+            Search search = searchOf(payer);
+            try {
+                Unknown found = search.found.join();
+                if (stands(search)) {
+                    return found;
+                }
+            } catch (CompletionException e) {
+                return UnsignedAction.rethrow(Objects.requireNonNull(e.getCause()));
             }
-            return known.unfiled;
         }
     }
 
-    /** Whether there is a sign that one of the payer's keys is lost, so that only {@link #requireUnpaid} can call a key unpaid. */
+    /** All who wait share one, and the first to come after a failure begins another. */
+    private Search searchOf(long payer) {
+        return searches.compute(payer, (_, earlier) -> {
+            if (earlier != null && (!earlier.found.isDone() || stands(earlier))) {
+                return earlier;
+            }
+            var search = new Search(client.clock().history(), new CompletableFuture<>());
+            Thread.startVirtualThread(() -> {
+                try {
+                    search.found.complete(new Unknown(
+                            unfiledOf(payer).stream()
+                                    .collect(groupingBy(paid -> new Terms(paid.payee(), paid.amount()))),
+                            new HashMap<>()));
+                } catch (IOException | RuntimeException | Error failure) {
+                    search.found.completeExceptionally(failure);
+                }
+            });
+            return search;
+        });
+    }
+
+    private boolean stands(Search search) {
+        return search.found.state() == Future.State.SUCCESS
+                && search.history.equals(client.clock().history());
+    }
+
+    /** If so, only {@link #requireUnpaid} can call one of the payer's keys unpaid. */
     boolean mayHaveLostAny(long payer) {
-        OfPayer known = payers.get(payer);
-        return store.lostUntilMillis().isPresent() || (known != null && known.hasUnfiled);
+        Search search = searches.get(payer);
+        return search == null
+                || !stands(search)
+                || !search.found.resultNow().byTerms.isEmpty();
     }
 
-    private List<Unfiled> unfiledOf(long payer, Runnable whenFound) throws IOException {
+    private List<Unfiled> unfiledOf(long payer) throws IOException {
         KeyedStore.Extent filed = store.extentOf(payer);
-        Reading<Account> present = client.readNewest(new Query.OfAccount(payer)).join();
-        long lostUntilMillis = store.lostUntilMillis().orElse(-1);
-        if (present.block().timeMillis() <= lostUntilMillis) {
-            throw new IOException("the store has lost keys, and a payment of theirs may be still on its way until "
-                    + Instant.ofEpochMilli(lostUntilMillis));
+        Set<Long> openNumbers = filed.open().stream().map(Action::number).collect(toSet());
+        SigningKey key = signers.get(payer);
+        if (key != null) {
+            new Fencing(client, outbox, payer, key).putUpAfter(filed.open());
         }
+        Reading<Account> present = client.readNewest(new Query.OfAccount(payer)).join();
         long sinceMillis = Math.max(0, present.block().timeMillis() - REMEMBERED.toMillis());
         List<Unfiled> found = Statement.of(client, payer, Statement.Period.ALL, present)
                 .unopenedEntries()
@@ -118,8 +162,7 @@ final class LostKeys {
                 .limit(MOST_LINES)
                 .filter(line -> line.flow() == StatementLine.Flow.PAID
                         && line.number() != StatementLine.NOT_SIGNED
-                        && !filed.openNumbers().contains(line.number()))
-                .peek(_ -> whenFound.run())
+                        && !openNumbers.contains(line.number()))
                 .map(line -> new Unfiled(line.position(), line.timeMillis(), line.counterparty(), line.amount()))
                 .toList();
         return store.addUnfiled(payer, found, sinceMillis);
@@ -127,51 +170,68 @@ final class LostKeys {
 
     /** @throws OutboxException if the statement shows that very payment with that mark, and the store has it under no key */
     void requireUnpaid(Intention intent, int mark) throws IOException {
-        Operation.Credit meant = intent.operation().credit(intent.account()).orElse(null);
+        requireUnpaid(
+                intent.account(),
+                intent.operation(),
+                Optional.empty(),
+                mark,
+                intent.key().publicKey());
+    }
+
+    /** The same for another action than this one, with its mark and its key. */
+    void requireUnpaid(Action spent, Optional<Opening> opening) throws IOException {
+        requireUnpaid(spent.signer(), spent.operation(), opening, markIn(spent.expiryMillis()), spent.key());
+    }
+
+    private void requireUnpaid(long payer, Operation payment, Optional<Opening> opening, int mark, PublicKey key)
+            throws IOException {
+        Unknown unknown = unknownOf(payer);
+        Operation.Credit meant = payment.credit(payer).orElse(null);
         if (meant == null) {
-            search(intent.account());
             return;
         }
         var terms = new Operation.Transfer(
                 meant.recipient(),
                 meant.amount(),
-                EqualPayments.termsOf(intent.operation())
-                        .map(Operation.Transfer::reference)
+                opening.map(Opening::text)
+                        .or(() -> EqualPayments.termsOf(payment).map(Operation.Transfer::reference))
                         .orElse(""));
         for (Marked candidate :
-                byMark(intent, new Terms(meant.recipient(), meant.amount())).getOrDefault(mark, List.of())) {
+                byMark(unknown, new Terms(meant.recipient(), meant.amount())).getOrDefault(mark, List.of())) {
+            if (!candidate.key.equals(key)) {
+                continue;
+            }
             Response.Entry entry = client.entryAt(candidate.position).join();
             StatementLine line = StatementLine.of(
-                    intent.account(),
+                    payer,
                     new BlockBody.Leaf(entry.transaction(), entry.receipt().outcome()),
                     candidate.position,
                     entry.receipt().block().header().timeMillis());
-            if (EqualPayments.mayPay(line, terms, new SealedReferences(client, intent.account()))) {
+            if (EqualPayments.mayPay(line, terms, new SealedReferences(client, payer))) {
                 throw new OutboxException(new OutboxException.PaidBefore(line));
             }
         }
     }
 
     /** Only the actions have the marks, so each is read, once. */
-    private Map<Integer, List<Marked>> byMark(Intention intent, Terms terms) throws IOException {
-        List<Unfiled> equal = search(intent.account()).get(terms);
+    private Map<Integer, List<Marked>> byMark(Unknown unknown, Terms terms) {
+        List<Unfiled> equal = unknown.byTerms.get(terms);
         if (equal == null) {
             return Map.of();
         }
-        OfPayer known = payers.computeIfAbsent(intent.account(), _ -> new OfPayer());
-        synchronized (known.byMark) {
-            return known.byMark.computeIfAbsent(
+        synchronized (unknown.byMark) {
+            return unknown.byMark.computeIfAbsent(
                     terms,
                     _ -> equal.stream()
-                            .gather(Gatherers.mapConcurrent(READS_AT_ONCE, paid -> markedAt(paid.position(), intent)))
+                            .gather(Gatherers.mapConcurrent(READS_AT_ONCE, paid -> markedAt(paid.position())))
                             .flatMap(Optional::stream)
                             .collect(groupingBy(Marked::mark)));
         }
     }
 
-    private Optional<Marked> markedAt(long position, Intention intent) {
-        return client.entryAt(position).join().transaction() instanceof Action action && intent.hasTheKeyOf(action)
-                ? Optional.of(new Marked(markIn(action.expiryMillis()), position))
+    private Optional<Marked> markedAt(long position) {
+        return client.entryAt(position).join().transaction() instanceof Action action
+                ? Optional.of(new Marked(markIn(action.expiryMillis()), action.key(), position))
                 : Optional.empty();
     }
 }

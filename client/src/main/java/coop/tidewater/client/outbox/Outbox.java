@@ -105,7 +105,7 @@ public final class Outbox {
         return reserveFrom(account, client.member(account, key).join().nextNumber(), count);
     }
 
-    private long reserveFrom(long account, long free, int count) throws IOException {
+    long reserveFrom(long account, long free, int count) throws IOException {
         afterReading.run();
         return folder.reserveNumbers(account, free, count);
     }

@@ -14,6 +14,7 @@ import coop.tidewater.protocol.access.Office;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Depart;
+import coop.tidewater.protocol.action.Fence;
 import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
@@ -71,8 +72,20 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
     }
 
     public List<Touch> of(Action action) {
+        List<Touch> own = ofOperation(action);
+        boolean mayBeFenced = Fence.canStop(action)
+                && accounts.apply(action.signer()).flatMap(Account::tree).isPresent();
+        return mayBeFenced ? all(own.stream(), Stream.of(fenceOf(action))) : own;
+    }
+
+    private static Touch fenceOf(Action action) {
+        return at(Sorts.FENCES, action.signer(), action.key());
+    }
+
+    private List<Touch> ofOperation(Action action) {
         long signer = action.signer();
         return switch (action.operation()) {
+            case Fence _ -> List.of(fenceOf(action));
             case Operation.Transfer transfer ->
                 transfer.reference().isEmpty()
                         ? List.of()

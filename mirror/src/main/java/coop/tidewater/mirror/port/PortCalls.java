@@ -85,8 +85,12 @@ final class PortCalls {
     }
 
     private PortAnswer perform(Keyed asked, Optional<Deadline> deadline) {
-        PortAnswer answer = answering(() -> PortAnswer.of(
-                outbox.perform(asked.key, asked.operation.digest(), () -> intentionOf(asked.operation), deadline)));
+        PortAnswer answer = answering(() -> PortAnswer.of(outbox.perform(
+                asked.key,
+                asked.operation.digest(),
+                asked.operation.from(),
+                () -> intentionOf(asked.operation),
+                deadline)));
         answer.json().put("key", asked.key);
         return answer;
     }

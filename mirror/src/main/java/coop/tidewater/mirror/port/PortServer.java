@@ -38,7 +38,6 @@ import tools.jackson.databind.JsonNode;
 public final class PortServer implements AutoCloseable {
     public static final String TOKEN_FILE = "port.token";
     public static final String STORE_FILE = "port.db";
-    static final String TRACE_FILE = "port.trace";
 
     private static final int MAX_BODY_BYTES = 1 << 20;
     private static final int LEAST_TOKEN_CHARACTERS = 32;
@@ -73,7 +72,8 @@ public final class PortServer implements AutoCloseable {
         signers.forEach(client::readAs);
         token = tokenIn(folder).getBytes(UTF_8);
         store = new SqliteKeys(folder.resolve(STORE_FILE), client.verifier().network());
-        calls = new PortCalls(client, new KeyedOutbox(client, outbox, store), signers);
+        var keyed = new KeyedOutbox(client, outbox, store, signers);
+        calls = new PortCalls(client, keyed, signers);
         try {
             server = SmallServer.start(
                     new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port), "/", this::serve);
@@ -81,6 +81,7 @@ public final class PortServer implements AutoCloseable {
             store.close();
             throw new IOException("port " + port + " cannot be opened: " + e.getMessage(), e);
         }
+        keyed.prepare();
     }
 
     private static String tokenIn(Path folder) throws IOException {

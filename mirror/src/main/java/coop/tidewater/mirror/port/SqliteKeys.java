@@ -21,13 +21,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +38,6 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
 
     private static final List<String> SCHEMA = List.of(
             "create table if not exists network (id blob not null)",
-            "create table if not exists writes (id integer primary key, count integer not null)",
             "create table if not exists operations"
                     + " (key text primary key, request blob not null, action blob, opening blob, ending text, receipt blob)",
             "create index if not exists open_operations on operations (ending) where ending is null",
@@ -64,11 +61,7 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
     private final Connection connection;
     private final Map<String, PreparedStatement> prepared = new HashMap<>();
     private final BlockingQueue<Job<?>> jobs = new LinkedBlockingQueue<>();
-    private final StoreTrace trace;
     private final Thread writer;
-
-    /** Of keys, ever. Only the writer uses it. */
-    private long writes;
 
     private boolean isClosed;
 
@@ -85,8 +78,6 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
                     .executeUpdate();
             isOfNetwork = !rowsOf(with("select * from network where id = ?", network.bytes()), _ -> true)
                     .isEmpty();
-            writes = rowsOf(with("select max(count) from writes"), row -> row.getLong(1))
-                    .getFirst();
             execute("commit");
             if (!isOfNetwork) {
                 connection.close();
@@ -102,14 +93,7 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
         if (!isOfNetwork) {
             throw new IOException(file + " has the payments of another network. Use a folder for each");
         }
-        trace = new StoreTrace(file.resolveSibling(PortServer.TRACE_FILE), writes);
-        writes = trace.writesBefore();
         writer = Thread.ofPlatform().name("port-store").daemon().start(this::serve);
-    }
-
-    @Override
-    public OptionalLong lostUntilMillis() {
-        return trace.lostUntilMillis();
     }
 
     @Override
@@ -131,8 +115,6 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
             ending instanceof Ending.Applied applied ? bytesOf(applied.receipt()::encode) : null
         };
         await(() -> {
-            writes++;
-            trace.note(key, filed);
             if (ending instanceof Ending.Applied(Action action, Receipt receipt)) {
                 with(
                                 "insert into newest_receipts values (?, ?)"
@@ -154,8 +136,7 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
                 rowsOf(with("select action from operations where ending is null"), row -> Action.of(row.getBytes(1)))
                         .stream()
                         .filter(action -> action.signer() == signer)
-                        .map(Action::number)
-                        .collect(Collectors.toSet())));
+                        .toList()));
     }
 
     @Override
@@ -209,20 +190,13 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
 
     private void serve(List<Job<?>> batch) {
         var answers = new ArrayList<Runnable>();
-        long writesBefore = writes;
         try {
             execute("begin");
             for (Job<?> job : batch) {
                 answers.add(job.run());
             }
-            if (writes > writesBefore) {
-                with("insert or replace into writes values (0, ?)", writes).executeUpdate();
-            }
             execute("commit");
-            if (writes > writesBefore) {
-                trace.save(writes);
-            }
-        } catch (SQLException | IOException | RuntimeException e) {
+        } catch (SQLException | RuntimeException e) {
             rollBack(e);
             batch.forEach(job -> job.result.completeExceptionally(e));
             return;
@@ -303,7 +277,7 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
             isClosed = true;
         }
         writer.interrupt();
-        try (trace) {
+        try {
             writer.join();
             connection.close();
         } catch (SQLException | InterruptedException e) {

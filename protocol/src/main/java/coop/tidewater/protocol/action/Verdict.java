@@ -122,7 +122,9 @@ public enum Verdict {
     NO_SUCH_ESCROW(115, "that is not held, or a part of it has been paid out meanwhile"),
     ROW_REFUSED(
             116,
-            "a row names a debt or a request that cannot be paid so, or is paid already, so none of the rows was paid");
+            "a row names a debt or a request that cannot be paid so, or is paid already, so none of the rows was paid"),
+    FENCED(117, "its key has put up a fence since that payment was signed"),
+    FENCE_TOO_LOW(118, "the fence's number is not far enough above those that are used");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));

@@ -81,6 +81,10 @@ public final class Sorts {
     public static final Sort<Long, PublicKey> READERS =
             byNumber(48, Owner.Kind.ACCOUNT, PublicKey::decode, PublicKey::encode);
 
+    /** By key, the number of its highest {@link coop.tidewater.protocol.action.Fence}. */
+    public static final Sort<PublicKey, Long> FENCES =
+            new Sort<>(49, Owner.Kind.ACCOUNT, new Format<>(PublicKey::decode, PublicKey::encode), Format.NUMBER);
+
     /** By sender, the post of their newest share of the keys to sealed references. */
     public static final Sort<Long, Long> SHARED_REFERENCES =
             new Sort<>(80, Owner.Kind.ACCOUNT, Format.NUMBER, Format.NUMBER);
@@ -216,6 +220,7 @@ public final class Sorts {
             REQUESTS,
             DROPPED_REQUESTS,
             READERS,
+            FENCES,
             SHARED_REFERENCES,
             CREDIT_LINES,
             MEMBERS,

@@ -12,6 +12,7 @@ import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Depart;
+import coop.tidewater.protocol.action.Fence;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.ShareReferences;
@@ -57,6 +58,7 @@ public final class DepartureRules {
             case Operation.Transfer _,
                     SealedTransfer _,
                     ChangeRent _,
+                    Fence _,
                     ShareReferences _,
                     Operation.PayRequest _,
                     Operation.PayDebt _,

@@ -64,6 +64,7 @@ public final class Prices {
     private static final long RECORD_BYTES = 48;
     public static final long ROLE_BYTES = 32;
     public static final long READER_BYTES = 64;
+    public static final long FENCE_BYTES = 64;
     public static final long SHARED_REFERENCES_BYTES = 32;
     /** Or a ban. */
     public static final long INVITATION_BYTES = 64;

@@ -1,0 +1,54 @@
+package coop.tidewater.client.outbox;
+
+import coop.tidewater.client.Fate;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Member;
+import coop.tidewater.client.payments.Version1Forms;
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Fence;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Receipt;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Puts a {@link Fence} before all that a key has signed so far. It blocks. Journal: bug-v4-a-lost-key-in-flight. */
+record Fencing(LedgerClient client, Outbox outbox, long account, SigningKey key) {
+    /** A node that lags, or another device, can make one too low. */
+    private static final int MOST_TRIES = 4;
+
+    /** @param wanted are given their chance first */
+    void putUpAfter(List<Action> wanted) throws IOException {
+        long nextFree = nextFree();
+        if (Version1Forms.versionOf(client.verifier()) < Version.FOURTH) {
+            throw new IOException("payments by key need a network that has upgraded to version 4");
+        }
+        CompletableFuture.allOf(wanted.stream()
+                        .filter(action -> !action.hasExpiredAt(client.clock().newestBlockMillis()))
+                        .map(action -> client.submit(action).handle((_, _) -> true))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+        for (int tries = 0; tries < MOST_TRIES; tries++, nextFree = nextFree()) {
+            long number = outbox.reserveFrom(account, Fence.numberAbove(nextFree), 1);
+            Action fence =
+                    new Member(client.verifier().network(), account, key, number, client.clock()).sign(new Fence());
+            if (new Dispatch(client, fence).send() instanceof Fate.Applied(Receipt receipt)) {
+                Verdict verdict = receipt.outcome().verdict();
+                if (verdict == Verdict.DONE) {
+                    return;
+                }
+                if (verdict != Verdict.FENCE_TOO_LOW) {
+                    throw new IOException("earlier payments cannot be fenced off: " + verdict.reason());
+                }
+            }
+        }
+        throw new IOException(
+                "earlier payments cannot be fenced off, since another device keeps taking higher numbers");
+    }
+
+    private long nextFree() {
+        return client.member(account, key).join().nextNumber();
+    }
+}
