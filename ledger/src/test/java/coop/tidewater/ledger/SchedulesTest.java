@@ -195,12 +195,13 @@ class SchedulesTest {
         var invoice = new Operation.Transfer(BEN, 20, "No. 1");
         List<Operation.Transfer> rows =
                 List.of(new Operation.Transfer(JUDGE, 7), new Operation.Transfer(JUDGE, 5), invoice);
-        ScheduledBatch all = agreed(
-                schedule(ANN, "May", 0, 9, List.of(held, by(ANN), by(ANN)), rows).getFirst());
+        ScheduledBatch all = agreed(schedule(ANN, "May", 0, 9, List.of(held, by(ANN), by(ANN)), rows)
+                .getFirst());
         perform(BEN, new Operation.ChangeClaim(BEN, ClaimChange.bill(ANN, "No. 1", 20, 0)));
         perform(ANN, invoice);
 
-        assertThat(town.perform(ledger, STRANGER, new Operation.SendSchedule(all)).skipped())
+        assertThat(town.perform(ledger, STRANGER, new Operation.SendSchedule(all))
+                        .skipped())
                 .containsExactly(Map.entry(2, ALREADY_PAID));
         assertThat(balancesOf(ANN, BEN, JUDGE)).containsExactly(68L, 120L, 105L);
     }

@@ -136,7 +136,7 @@ public final class ScheduleWords {
                         .map(invoice -> "row %d %s, because %s has an invoice \"%s\" with only %s left. %s"
                                 .formatted(
                                         row.row() + 1,
- part.isAllOrNothing() ? "stops them all" : "would be left out",
+                                        part.isAllOrNothing() ? "stops them all" : "would be left out",
                                         AccountName.of(row.recipient()),
                                         Words.harmless(invoice.name()),
                                         session.unit().format(invoice.left()),

@@ -67,7 +67,11 @@ public record ScheduledBatch(Schedule schedule, Operation.PayBatch batch) {
     public boolean isAllOrNothing() {
         return schedule.isShort()
                 && (schedule.payers().size() > 1
-                        || batch.rows().stream().map(Operation.Transfer::recipient).distinct().count() == 1);
+                        || batch.rows().stream()
+                                        .map(Operation.Transfer::recipient)
+                                        .distinct()
+                                        .count()
+                                == 1);
     }
 
     /** The sum of that payer's rows. It stops at the largest long. */

@@ -75,7 +75,8 @@ final class PayersShare {
 
     /** By place in the batch. */
     Map<Integer, Verdict> skipped() {
-        return rows.skipped().entrySet().stream().collect(Collectors.toMap(row -> places.get(row.getKey()), Map.Entry::getValue));
+        return rows.skipped().entrySet().stream()
+                .collect(Collectors.toMap(row -> places.get(row.getKey()), Map.Entry::getValue));
     }
 
     /** What the batch brings in does not count, so no row depends on the order of the others. */
