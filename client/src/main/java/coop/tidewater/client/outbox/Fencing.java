@@ -15,13 +15,22 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Puts a {@link Fence} before all that a key has signed so far. It blocks. Journal: bug-v4-a-lost-key-in-flight. */
-record Fencing(LedgerClient client, Outbox outbox, long account, SigningKey key) {
+final class Fencing implements AutoCloseable {
     /** A node that lags, or another device, can make one too low. */
     private static final int MOST_TRIES = 4;
 
+    private final LedgerClient client;
+    private final Outbox outbox;
+    private boolean isClosed;
+
+    Fencing(LedgerClient client, Outbox outbox) {
+        this.client = client;
+        this.outbox = outbox;
+    }
+
     /** @param wanted are given their chance first */
-    void putUpAfter(List<Action> wanted) throws IOException {
-        long nextFree = nextFree();
+    void putUp(long account, SigningKey key, List<Action> wanted) throws IOException {
+        long nextFree = nextFree(account, key);
         if (Version1Forms.versionOf(client.verifier()) < Version.FOURTH) {
             throw new IOException("payments by key need a network that has upgraded to version 4");
         }
@@ -30,8 +39,8 @@ record Fencing(LedgerClient client, Outbox outbox, long account, SigningKey key)
                         .map(action -> client.submit(action).handle((_, _) -> true))
                         .toArray(CompletableFuture<?>[]::new))
                 .join();
-        for (int tries = 0; tries < MOST_TRIES; tries++, nextFree = nextFree()) {
-            long number = outbox.reserveFrom(account, Fence.numberAbove(nextFree), 1);
+        for (int tries = 0; tries < MOST_TRIES; tries++, nextFree = nextFree(account, key)) {
+            long number = numberAbove(account, nextFree);
             Action fence =
                     new Member(client.verifier().network(), account, key, number, client.clock()).sign(new Fence());
             if (new Dispatch(client, fence).send() instanceof Fate.Applied(Receipt receipt)) {
@@ -48,7 +57,20 @@ record Fencing(LedgerClient client, Outbox outbox, long account, SigningKey key)
                 "earlier payments cannot be fenced off, since another device keeps taking higher numbers");
     }
 
-    private long nextFree() {
+    private synchronized long numberAbove(long account, long nextFree) throws IOException {
+        if (isClosed) {
+            throw new IOException("the outbox is closed");
+        }
+        return outbox.reserveFrom(account, Fence.numberAbove(nextFree), 1);
+    }
+
+    /** It writes nothing more into the outbox's folder. */
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+    }
+
+    private long nextFree(long account, SigningKey key) {
         return client.member(account, key).join().nextNumber();
     }
 }

@@ -31,7 +31,7 @@ import java.util.function.Supplier;
  * <p>An action is stored under its key before it is sent. Only the call that first used a key signs for it, and it signs again only once
  * the stored action is proved never to apply. So a key does at most one thing, and no answer changes, unless a rescue undoes it.
  */
-public final class KeyedOutbox {
+public final class KeyedOutbox implements AutoCloseable {
     /** Another device that signs for the same account takes a number now and then. */
     private static final int MOST_DISPLACEMENTS = 5;
 
@@ -51,6 +51,7 @@ public final class KeyedOutbox {
     private final KeyedStore store;
     private final NumberBlocks numbers;
     private final NamedLines lines;
+    private final Fencing fencing;
     private final LostKeys lostKeys;
     private final Map<String, Flight> flights = new ConcurrentHashMap<>();
 
@@ -61,12 +62,19 @@ public final class KeyedOutbox {
         this.store = store;
         this.numbers = new NumberBlocks(outbox);
         this.lines = new NamedLines(client);
-        this.lostKeys = new LostKeys(client, outbox, store, signers);
+        this.fencing = new Fencing(client, outbox);
+        this.lostKeys = new LostKeys(client, fencing, store, signers);
     }
 
     /** Begins to look for lost keys, which the first request would have to wait for. */
     public void prepare() {
         lostKeys.beginSearches();
+    }
+
+    /** Ends what {@link #prepare} has begun. */
+    @Override
+    public void close() {
+        fencing.close();
     }
 
     /**

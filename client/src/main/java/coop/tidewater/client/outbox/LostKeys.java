@@ -61,14 +61,14 @@ final class LostKeys {
     private record Search(HistoryId history, CompletableFuture<Unknown> found) {}
 
     private final LedgerClient client;
-    private final Outbox outbox;
+    private final Fencing fencing;
     private final KeyedStore store;
     private final Map<Long, SigningKey> signers;
     private final Map<Long, Search> searches = new ConcurrentHashMap<>();
 
-    LostKeys(LedgerClient client, Outbox outbox, KeyedStore store, Map<Long, SigningKey> signers) {
+    LostKeys(LedgerClient client, Fencing fencing, KeyedStore store, Map<Long, SigningKey> signers) {
         this.client = client;
-        this.outbox = outbox;
+        this.fencing = fencing;
         this.store = store;
         this.signers = signers;
     }
@@ -151,7 +151,7 @@ final class LostKeys {
         Set<Long> openNumbers = filed.open().stream().map(Action::number).collect(toSet());
         SigningKey key = signers.get(payer);
         if (key != null) {
-            new Fencing(client, outbox, payer, key).putUpAfter(filed.open());
+            fencing.putUp(payer, key, filed.open());
         }
         Reading<Account> present = client.readNewest(new Query.OfAccount(payer)).join();
         long sinceMillis = Math.max(0, present.block().timeMillis() - REMEMBERED.toMillis());

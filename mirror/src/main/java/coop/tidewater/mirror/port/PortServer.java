@@ -63,6 +63,7 @@ public final class PortServer implements AutoCloseable {
 
     private final byte[] token;
     private final SqliteKeys store;
+    private final KeyedOutbox keyed;
     private final PortCalls calls;
     private final HttpServer server;
 
@@ -72,7 +73,7 @@ public final class PortServer implements AutoCloseable {
         signers.forEach(client::readAs);
         token = tokenIn(folder).getBytes(UTF_8);
         store = new SqliteKeys(folder.resolve(STORE_FILE), client.verifier().network());
-        var keyed = new KeyedOutbox(client, outbox, store, signers);
+        keyed = new KeyedOutbox(client, outbox, store, signers);
         calls = new PortCalls(client, keyed, signers);
         try {
             server = SmallServer.start(
@@ -207,6 +208,7 @@ public final class PortServer implements AutoCloseable {
     @Override
     public void close() throws IOException {
         server.stop(0);
+        keyed.close();
         store.close();
     }
 }
