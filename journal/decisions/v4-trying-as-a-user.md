@@ -19,7 +19,7 @@ For the same mistake as the second, 9,307 random values of 179 types were encode
 - **The port.** Thirty callers paid 990 keys, with deadlines of 20 s. Four times two nodes were paused and the mirror killed, and `port.db` was twice put back and once deleted. Each key is on the statement once. 89 got 409 at first.
 - **A reader** could not halt, pay, bill, schedule or remove itself. Once removed, it was refused the balance, statement, claims and schedules, and its running mirror got no further line.
 - **876a4b42's command** paid a treasury that had a reader, singly and by a run, verified a transfer's receipt, and approved a payment from it. It could not read that treasury, mirror it, or verify the vote that named the reader. The changelog has the step.
-- **`--share`** misread none of 122 variants of a CSV file and a workbook. It refuses, by line and value, weights with a currency, a percentage or a time such as 7:30. A heading such as `Area (m²)` is not known.
+- **`--share`** misread none of 122 variants of a CSV file and a workbook. It refused weights with a currency, a percentage or a time, [until that was mended](../bugs/bug-v4-weights-as-people-write-them.md).
 - **300 invoices** by weights, with the command killed midway, were each sent once and added up to the cent. `--debts`, `--names` and PostgreSQL's `paid_debts` agreed on a collected month and one paid ahead.
 - **With no memory left,** a swap was refused whole, and held credits could still be released and returned. An officer's vote from the old board did not count. The trial balance added up.
 - **New keys.** After the fix, the node of the third row changed over, and restarted. A node whose new keys were waiting took part in a rescue with its old ones, and then had the new ones seated.

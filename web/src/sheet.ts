@@ -5,6 +5,7 @@ import { PersonsName } from "./run-id.ts";
 import { sharesOf } from "./shares.ts";
 import { ACCOUNT_FORM, accountIn, demand, intact, textIn } from "./sheet/cells.ts";
 import { headingsIn, type SheetKind } from "./sheet/headings.ts";
+import { areAlike } from "./sheet/measure.ts";
 import { type Dialect, readSheet, type SheetRow } from "./sheet/reader.ts";
 import { Unit } from "./unit.ts";
 
@@ -67,17 +68,48 @@ export async function rowsOfSheet(file: Uint8Array, unit: Unit, dialect: Dialect
 
 const WEIGHTS = new Unit("weight", "weight", "", 6);
 
+/** A heading may end in a label, as "Area (m2)" does. */
+const WEIGHT_HEADINGS = [
+  "weight",
+  "weights",
+  "hours",
+  "hoursworked",
+  "share",
+  "shares",
+  "area",
+  "floorarea",
+  "patronage",
+  "percent",
+  "percentage",
+].flatMap((heading) => [
+  heading,
+  ...["h", "hrs", "m2", "sqm", "ft2", "sqft", "kg", "credits", "eur", "gbp", "usd", "chf"].flatMap((label) => [
+    heading + label,
+    `${heading}in${label}`,
+  ]),
+]);
+
 /** Payments that add up to the total, by the sheet's weights. A row whose share is nothing is left out. */
 export async function sharesOfSheet(file: Uint8Array, total: bigint, dialect: Dialect = {}): Promise<Row[]> {
   const { account, credits: _, ...optional } = payments(WEIGHTS).columns;
   const weighted: SheetKind<"account" | "weight" | keyof typeof optional> = {
-    columns: { account, weight: { otherHeadings: ["weights", "hours", "shares", "area", "patronage"] }, ...optional },
+    columns: { account, weight: { otherHeadings: WEIGHT_HEADINGS, isMeasure: true }, ...optional },
     key: { column: "account", form: ACCOUNT_FORM },
     summed: "weight",
   };
+  const firstLines = new Map<string, number>();
   const rows = await readSheet(file, weighted, WEIGHTS, dialect, (row) => {
     const weight = row.amountOrZero("weight");
     demand(weight >= 0n, "a weight is not negative");
+    if (weight > 0n) {
+      const label = row.labelOf("weight");
+      for (const [earlier, line] of firstLines)
+        demand(
+          areAlike(label, earlier),
+          `its weight is not in the same unit as that of line ${line}: write them all alike`,
+        );
+      if (!firstLines.has(label)) firstLines.set(label, row.line);
+    }
     return { payee: payeeIn(row), weight };
   });
   const shares = sharesOf(

@@ -7,6 +7,7 @@ import {
   parseKeyFile,
   registerOfSheet,
   rowsOfSheet,
+  sharesOfSheet,
   statementAsCsv,
   statementAsOfx,
   Unit,
@@ -24,6 +25,8 @@ interface Case {
   decimals?: number;
   told?: Dialect;
   isRegister?: boolean;
+  /** The total, for a sheet of weights. */
+  share?: number;
   rows?: string;
   refusal?: string;
   /** The first cell with a formula, which only the command can evaluate. */
@@ -33,11 +36,11 @@ interface Case {
 const bytesOf = (file: string) => readFileSync(new URL(`sheets/${file}`, import.meta.url));
 const cases: Case[] = JSON.parse(bytesOf("cases.json").toString());
 const fileOf = ({ text = "", encoding, file }: Case) => (file ? bytesOf(file) : Buffer.from(text, encoding));
-async function read(file: Uint8Array, { decimals, told, isRegister }: Case): Promise<string> {
+async function read(file: Uint8Array, { decimals, told, isRegister, share }: Case): Promise<string> {
   const unit = decimals ? new Unit("EUR", "EUR", "€", decimals) : Unit.CREDITS;
   const rows = isRegister
     ? (await registerOfSheet(file, unit, told)).rows.map((row) => `${row.name}: ${row.balance} ${row.creditLimit}`)
-    : (await rowsOfSheet(file, unit, told)).map((row) =>
+    : (await (share ? sharesOfSheet(file, BigInt(share), told) : rowsOfSheet(file, unit, told))).map((row) =>
         `${row.recipient}: ${row.amount} ${row.reference ?? ""}`.trim(),
       );
   return rows.join(", ");

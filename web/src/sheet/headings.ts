@@ -8,6 +8,8 @@ export interface Column {
   /** These may or may not mean it, so that their column can be neither read nor left out. */
   readonly doubtful?: RegExp;
   readonly isOptional?: boolean;
+  /** Its numbers may be labelled with anything. */
+  readonly isMeasure?: boolean;
 }
 
 export interface SheetKind<Name extends string> {

@@ -3,8 +3,9 @@ import { type DecimalMark, markShownBy, type Unit } from "../unit.ts";
 import { demand, textIn, writtenAmount } from "./cells.ts";
 import { isOldOrLockedWorkbook, isWorkbook, linesOfText, SEPARATORS, type SheetLine, textOf } from "./grids.ts";
 import { type Column, columnsNamedBy, fold, placesOf, requiredOf, type SheetKind } from "./headings.ts";
+import { measureOf } from "./measure.ts";
 import { RivalColumns } from "./rivals.ts";
-import { addressOf, requireShownAs, storedAmount } from "./stored-cell.ts";
+import { addressOf, inPercentIfShownSo, requireShownAs, shownNumber, storedAmount } from "./stored-cell.ts";
 import { StrayRows } from "./strays.ts";
 import { type Worksheet, worksheetsOf } from "./workbook.ts";
 
@@ -50,6 +51,9 @@ export interface SheetRow<Name> {
   amount(column: Name): bigint;
   /** For a column in which nothing is written as an empty cell or, as accountants do, as a dash. */
   amountOrZero(column: Name): bigint;
+  /** What a measure is in. */
+  labelOf(column: Name): string;
+  readonly line: number;
 }
 
 function at<T>(line: SheetLine, step: () => T): T {
@@ -211,9 +215,12 @@ class Body<Name extends string> {
     const amount = (column: Name) => {
       const place = this.#placeOf(column);
       const [text, stored] = [textIn(cell(column, false), column), line.stored?.[place]];
+      const { isMeasure } = this.kind.columns[column];
+      const bare = (seen: string) => (isMeasure ? measureOf(seen).number : seen);
       const amount =
-        (stored && storedAmount(stored, this.unit)) ?? writtenAmount(text, this.unit, () => this.#decimalMark());
-      if (stored) requireShownAs(stored, addressOf(line.number, place), amount, this.unit);
+        (stored && storedAmount(isMeasure ? inPercentIfShownSo(stored) : stored, this.unit)) ??
+        writtenAmount(bare(text), this.unit, () => this.#decimalMark());
+      if (stored) requireShownAs(stored, addressOf(line.number, place), amount, this.unit, bare);
       return amount;
     };
     return {
@@ -223,6 +230,11 @@ class Body<Name extends string> {
       cell,
       value: (column) => cell(column, false),
       amount,
+      line: line.number,
+      labelOf: (column) => {
+        const stored = line.stored?.[this.#placeOf(column)];
+        return measureOf((stored && shownNumber(stored)) ?? cell(column, false)).label;
+      },
       amountOrZero: (column) => (NOTHING.test(cell(column, false)) ? 0n : amount(column)),
     };
   }

@@ -4,6 +4,7 @@ import type { Unit } from "../unit.ts";
 import { demand } from "./cells.ts";
 import type { NumberFormat } from "./format.ts";
 import { trimmed } from "./grids.ts";
+import { measureOf } from "./measure.ts";
 
 /** A spreadsheet keeps so many digits, so it may have rounded a longer number. */
 const MAX_EXACT_DIGITS = 15;
@@ -66,6 +67,15 @@ export function withConditional(cell: StoredCell, value: CellValue, format: Numb
   };
 }
 
+export const shownNumber = ({ number, format }: StoredCell) =>
+  number === undefined || !format || format.isGeneral ? undefined : trimmed(format.shown(number) ?? "");
+
+/** It then holds 25 in place of 0.25. A format that only adds that sign is refused for what it shows. */
+export const inPercentIfShownSo = (cell: StoredCell): StoredCell =>
+  cell.number !== undefined && measureOf(shownNumber(cell) ?? "").label === "%"
+    ? { ...cell, number: cell.number * 100 }
+    : cell;
+
 /** Nothing unless it holds a number. */
 export function storedAmount({ number, isFormula }: StoredCell, unit: Unit): bigint | undefined {
   if (number === undefined) return undefined;
@@ -80,14 +90,20 @@ export function storedAmount({ number, isFormula }: StoredCell, unit: Unit): big
 }
 
 /** A format can round, scale or hide a number, or add a sign or a currency, and its author has seen only the outcome. */
-export function requireShownAs(cell: StoredCell, address: string, amount: bigint, unit: Unit): void {
+export function requireShownAs(
+  cell: StoredCell,
+  address: string,
+  amount: bigint,
+  unit: Unit,
+  withoutLabel: (shown: string) => string,
+): void {
   const { format: own, conditionalFormats = [], number, text, mayShowOtherwise } = cell;
   if (!own || (number === undefined && !mayShowOtherwise)) return;
   for (const format of [own, ...conditionalFormats]) {
     if (format.isGeneral) continue;
     const shown = format.shown(number ?? text);
     const meanings = amount < 0n && format.showsDebtsInRed ? [amount, -amount] : [amount];
-    if (shown !== undefined && meanings.some((meant) => says(trimmed(shown), meant, unit))) continue;
+    if (shown !== undefined && meanings.some((meant) => says(withoutLabel(trimmed(shown)), meant, unit))) continue;
     const culprit = format === own ? "its format shows" : "a conditional format may show";
     const seen = shown === undefined ? "something else" : `'${trimmed(shown)}'`;
     throw new RangeError(

@@ -122,7 +122,11 @@ class SheetCasesTest {
                     .map(row -> row.name() + ": " + row.balance() + " " + row.creditLimit())
                     .collect(Collectors.joining(", "));
         }
-        return Sheet.ofPayments(Files.write(file, bytes), dialect).asRun("run").rows().stream()
+        Files.write(file, bytes);
+        Sheet payments = sheet.has("share")
+                ? Sheet.ofShares(file, dialect, sheet.get("share").asLong())
+                : Sheet.ofPayments(file, dialect);
+        return payments.asRun("run").rows().stream()
                 .map(row -> (row.recipient() + ": " + row.amount() + " " + row.reference()).strip())
                 .collect(Collectors.joining(", "));
     }

@@ -34,7 +34,7 @@ final class Register<M> {
     private static final Column MEMBER = Column.required("member", "membername", "name");
     private static final Column CODE = Column.ofLines("code");
     private static final Column CREDITS =
-            new Column(List.of("credits", "balance", "openingbalance"), List.of(".*balance.*"), true, false);
+            new Column(List.of("credits", "balance", "openingbalance"), List.of(".*balance.*"), true, false, false);
     private static final Column STEWARD = Column.required("steward");
     private static final Column SPACE = Column.required("space");
     private static final Column OPEN = Column.required("open");

@@ -12,24 +12,35 @@ import java.util.stream.Stream;
  *
  * @param headings its name, and then what else it may be called, as {@link #fold} gives them
  * @param doubtful patterns of headings that may or may not mean it, so that their column can be neither read nor left out
+ * @param isMeasure its numbers may be labelled with anything, as a {@link Measure} is
  */
-public record Column(List<String> headings, List<String> doubtful, boolean isRequired, boolean maySpanLines) {
+public record Column(
+        List<String> headings, List<String> doubtful, boolean isRequired, boolean maySpanLines, boolean isMeasure) {
     public static Column required(String... headings) {
-        return new Column(List.of(headings), List.of(), true, false);
+        return new Column(List.of(headings), List.of(), true, false, false);
     }
 
     public static Column optional(List<String> headings, List<String> doubtful) {
-        return new Column(headings, doubtful, false, false);
+        return new Column(headings, doubtful, false, false, false);
     }
 
     public static Column ofLines(String name) {
-        return new Column(List.of(name), List.of(), true, true);
+        return new Column(List.of(name), List.of(), true, true, false);
+    }
+
+    /** A heading may end in one of the labels, as "Area (m2)" does. */
+    static Column ofMeasures(List<String> headings, List<String> labels) {
+        Stream<String> labelled = headings.stream()
+                .flatMap(heading ->
+                        labels.stream().flatMap(label -> Stream.of(heading + label, heading + "in" + label)));
+        return new Column(Stream.concat(headings.stream(), labelled).toList(), List.of(), true, false, true);
     }
 
     /** For amounts, whose heading may also name the unit, as "Balance (EUR)" does. */
     public Column in(Unit unit) {
         Stream<String> labelled = headings.stream().map(heading -> heading + fold(unit.plural()));
-        return new Column(Stream.concat(headings.stream(), labelled).toList(), doubtful, isRequired, maySpanLines);
+        return new Column(
+                Stream.concat(headings.stream(), labelled).toList(), doubtful, isRequired, maySpanLines, isMeasure);
     }
 
     public String name() {

@@ -18,7 +18,9 @@ import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -41,7 +43,20 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
     static final Column HELD = Column.optional(List.of("held"), List.of());
     private static final Column CODE = Column.ofLines("code");
 
-    private static final Column WEIGHT = Column.required("weight", "weights", "hours", "shares", "area", "patronage");
+    private static final Column WEIGHT = Column.ofMeasures(
+            List.of(
+                    "weight",
+                    "weights",
+                    "hours",
+                    "hoursworked",
+                    "share",
+                    "shares",
+                    "area",
+                    "floorarea",
+                    "patronage",
+                    "percent",
+                    "percentage"),
+            List.of("h", "hrs", "m2", "sqm", "ft2", "sqft", "kg", "credits", "eur", "gbp", "usd", "chf"));
     private static final Unit WEIGHTS = Unit.named("weight", 6);
 
     public record Row(long line, Operation operation) {}
@@ -62,6 +77,7 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
     public static Sheet ofShares(Path file, Dialect dialect, long total) throws IOException {
         record Weighted(long line, long account, long weight, String reference) {}
         var all = new ArrayList<Weighted>();
+        var firstLines = new LinkedHashMap<String, Long>();
         SheetKind kind = SheetKind.of(ACCOUNT, WEIGHT, REFERENCE, PAID_BY, HELD)
                 .knownBy(ACCOUNT, SheetRow.ACCOUNT)
                 .summing(WEIGHT);
@@ -71,6 +87,9 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
                     requireRoom(all);
                     long weight = row.amountOrZero(WEIGHT);
                     require(weight >= 0, "a weight is not negative");
+                    if (weight > 0) {
+                        requireOneScale(row, firstLines);
+                    }
                     all.add(new Weighted(row.line(), row.account(ACCOUNT), weight, referenceIn(row)));
                 });
         List<Long> shares =
@@ -83,6 +102,15 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
             }
         }
         return new Sheet(file, dialect.unit(), rows);
+    }
+
+    /** @param firstLines by label, of the weights so far */
+    private static void requireOneScale(SheetRow row, Map<String, Long> firstLines) {
+        String label = row.labelOf(WEIGHT);
+        firstLines.forEach((earlier, line) -> require(
+                Measure.areAlike(label, earlier),
+                "its weight is not in the same unit as that of line " + line + ": write them all alike"));
+        firstLines.putIfAbsent(label, row.line());
     }
 
     private static void requirePlain(SheetRow row) {

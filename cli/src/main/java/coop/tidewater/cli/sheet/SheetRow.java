@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -143,12 +144,24 @@ public final class SheetRow {
         return NOTHING.matcher(value(column)).matches() ? 0 : amount(column);
     }
 
+    /** What that column's {@link Measure} is in. */
+    String labelOf(Column column) {
+        return Measure.of(line.storedAt(placeOf(column))
+                        .flatMap(XlsxCell::shownNumber)
+                        .orElseGet(() -> value(column)))
+                .label();
+    }
+
     private long number(Column column, Unit counted) {
         String text = value(column);
         Optional<XlsxCell> stored = line.storedAt(placeOf(column));
-        long number = stored.flatMap(cell -> cell.amount(counted)).orElseGet(() -> written(text, counted));
+        UnaryOperator<String> bare =
+                column.isMeasure() ? seen -> Measure.of(seen).number() : seen -> seen;
+        long number = stored.map(cell -> column.isMeasure() ? cell.inPercentIfShownSo() : cell)
+                .flatMap(cell -> cell.amount(counted))
+                .orElseGet(() -> written(bare.apply(text), counted));
         require(Math.abs(number) <= MAX_AMOUNT, "'" + text + "' is too large");
-        stored.ifPresent(cell -> cell.requireShownAs(number, counted));
+        stored.ifPresent(cell -> cell.requireShownAs(number, counted, bare));
         return number;
     }
 

@@ -11,6 +11,7 @@ import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.poi.ss.util.CellAddress;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,22 @@ record XlsxCell(
         return stored != null && stored.formula() != null;
     }
 
+    Optional<String> shownNumber() {
+        return number == null || stored == null || stored.format().isGeneral()
+                ? Optional.empty()
+                : stored.format().shown(number.doubleValue()).map(SheetLine::trimmed);
+    }
+
+    /** It then holds 25 in place of 0.25. A format that only adds that sign is refused for what it shows. */
+    XlsxCell inPercentIfShownSo() {
+        return number != null
+                        && shownNumber()
+                                .filter(shown -> Measure.of(shown).label().equals(Measure.PERCENT))
+                                .isPresent()
+                ? new XlsxCell(text, mayShowOtherwise, number.movePointRight(2), stored, row, column)
+                : this;
+    }
+
     /** Empty unless it holds a number. */
     Optional<Long> amount(Unit unit) {
         if (number == null) {
@@ -106,23 +123,30 @@ record XlsxCell(
     }
 
     /** A format can round, scale or hide a number, or add a sign or a currency, and its author has seen only the outcome. */
-    void requireShownAs(long amount, Unit unit) {
+    void requireShownAs(long amount, Unit unit, UnaryOperator<String> withoutLabel) {
         if (stored == null || stored.value() == null || (number == null && !mayShowOtherwise)) {
             return;
         }
-        requireShownAs(amount, unit, stored.value(), stored.format(), "its format shows");
+        requireShownAs(amount, unit, withoutLabel, stored.value(), stored.format(), "its format shows");
         for (NumberFormat format : stored.conditionalFormats()) {
-            requireShownAs(amount, unit, stored.value(), format, "a conditional format may show");
+            requireShownAs(amount, unit, withoutLabel, stored.value(), format, "a conditional format may show");
         }
     }
 
-    private void requireShownAs(long amount, Unit unit, Object value, NumberFormat format, String culprit) {
+    private void requireShownAs(
+            long amount,
+            Unit unit,
+            UnaryOperator<String> withoutLabel,
+            Object value,
+            NumberFormat format,
+            String culprit) {
         if (format.isGeneral()) {
             return;
         }
         Optional<String> shown = format.shown(value).map(SheetLine::trimmed);
         boolean isRed = amount < 0 && format.showsDebtsInRed();
-        if (shown.filter(seen -> says(seen, amount, unit) || (isRed && says(seen, -amount, unit)))
+        if (shown.map(withoutLabel)
+                .filter(seen -> says(seen, amount, unit) || (isRed && says(seen, -amount, unit)))
                 .isEmpty()) {
             throw new IllegalArgumentException(new CellAddress(row, column) + " holds " + unit.format(amount)
                     + ", but " + culprit + " "
