@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ForkJoinTask;
+import java.util.stream.Stream;
 
 /**
  * What a state has in memory, apart from any state. It is loaded from the disk; or it is left by a state that a snapshot replaces, and
@@ -28,20 +29,22 @@ public final class KeptCells implements AutoCloseable {
         this.memory = memory;
         ForkJoinTask<PageCache> loadingPages =
                 ForkJoinTask.adapt(() -> TreePages.load(store)).fork();
-        var marks = new MarkIndex.Marks(Account::openingMark);
+        ForkJoinTask<MarkIndex> indexing = null;
         try {
+            var marks = new MarkIndex.Marks(Account::openingMark);
+            var accounts = new HotArray<>(store, StateTable.ACCOUNTS, memory, marks::add);
+            arrays.put(StateTable.ACCOUNTS, accounts);
+            indexing = ForkJoinTask.adapt(() -> new MarkIndex(accounts, marks)).fork();
             StateTable.ALL.stream()
                     .filter(StateTable::isInMemory)
-                    .forEach(table -> arrays.put(
-                            table,
-                            table.equals(StateTable.ACCOUNTS)
-                                    ? new HotArray<>(store, table, memory, marks::add)
-                                    : new HotArray<>(store, table, memory.secondary())));
+                    .forEach(table ->
+                            arrays.computeIfAbsent(table, _ -> new HotArray<>(store, table, memory.secondary())));
         } finally {
-            loadingPages.quietlyJoin();
+            // After a failure the caller frees the memory.
+            Stream.of(indexing, loadingPages).filter(Objects::nonNull).forEach(ForkJoinTask::quietlyJoin);
         }
         this.pages = loadingPages.join();
-        this.accountsByOpeningKey = new MarkIndex(Objects.requireNonNull(arrays.get(StateTable.ACCOUNTS)), marks);
+        this.accountsByOpeningKey = indexing.join();
     }
 
     /** Those beyond their table's end must continue it. A table that is not in memory is passed over. */

@@ -5,6 +5,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
@@ -33,12 +34,14 @@ final class MarkIndex {
         }
 
         void add(Run records) {
-            for (int first = 0; first < records.size(); first += MARKS_AT_ONCE) {
-                var group = new long[Math.min(MARKS_AT_ONCE, records.size() - first)];
-                for (int i = 0; i < group.length; i++) {
-                    group[i] = markOf(records, first + i);
+            var marks = new long[records.size()];
+            new Portions(marks.length).forEach((_, from, to) -> {
+                for (int i = from; i < to; i++) {
+                    marks[i] = markOf(records, i);
                 }
-                groups.add(group);
+            });
+            for (int first = 0; first < marks.length; first += MARKS_AT_ONCE) {
+                groups.add(Arrays.copyOfRange(marks, first, Math.min(marks.length, first + MARKS_AT_ONCE)));
             }
         }
 

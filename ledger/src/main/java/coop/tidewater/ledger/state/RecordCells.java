@@ -10,6 +10,7 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 
 /**
  * An array of encoded records, each overwritten in place in a cell of its own. A cell begins with its record's length. Of a record
@@ -116,11 +117,56 @@ public final class RecordCells {
         cells.prefetch(numbers, count);
     }
 
+    /** Those beyond the end must continue it. */
     void set(Run records) {
-        cells.reserve(records.size() == 0 ? 0 : records.key(records.size() - 1) + 1);
-        for (int i = 0; i < records.size(); i++) {
+        int replaced = records.countBelow(size);
+        for (int i = 0; i < replaced; i++) {
             set(records.key(i), records.values(), records.start(i), records.length(i));
         }
+        if (replaced < records.size()) {
+            append(records, replaced);
+        }
+    }
+
+    /** The tails are shared out first, so that each portion writes only to places of its own. */
+    private void append(Run records, int first) {
+        int count = records.size() - first;
+        Objects.checkIndex(records.key(records.size() - 1), (long) size + count);
+        var portions = new Portions(count);
+        var fronts = new int[count];
+        var firstTails = new int[portions.size() + 1];
+        portions.forEach((portion, from, to) -> {
+            int needed = 0;
+            for (int i = from; i < to; i++) {
+                int length = records.length(first + i);
+                if (!fits(length)) {
+                    fronts[i] = frontOf(records.values(), records.start(first + i), length);
+                    needed += Math.ceilDiv(length - middleOf(length, fronts[i]), TAIL_LINK);
+                }
+            }
+            firstTails[portion + 1] = needed;
+        });
+        firstTails[0] = tailCount;
+        for (int portion = 0; portion < portions.size(); portion++) {
+            firstTails[portion + 1] += firstTails[portion];
+        }
+        size += count;
+        tailCount = firstTails[portions.size()];
+        cells.reserve(size);
+        tails.reserve(tailCount);
+        portions.forEach((portion, from, to) -> {
+            int[] taken = {firstTails[portion]};
+            IntSupplier nextTail = () -> taken[0]++;
+            for (int i = first + from; i < first + to; i++) {
+                write(
+                        records.key(i),
+                        records.values(),
+                        records.start(i),
+                        records.length(i),
+                        fronts[i - first],
+                        nextTail);
+            }
+        });
     }
 
     /** Replaces a record, or appends the next one. */
@@ -137,18 +183,29 @@ public final class RecordCells {
             }
             freeTailsOf(number);
         }
+        write(number, from, start, length, fits(length) ? 0 : frontOf(from, start, length), this::takeTail);
+    }
+
+    private int frontOf(byte[] from, int start, int length) {
+        return holdsAccounts ? AccountCard.steadyBytesIn(from, start, length) : 0;
+    }
+
+    private int middleOf(int length, int front) {
+        return Math.min(cellBytes - MIDDLE - SLACK_BYTES, length - front);
+    }
+
+    private void write(long number, byte[] from, int start, int length, int front, IntSupplier nextTail) {
         cells.setInt(number, 0, length);
         if (fits(length)) {
             cells.write(number, Integer.BYTES, from, start, length);
             return;
         }
-        int front = holdsAccounts ? AccountCard.steadyBytesIn(from, start, length) : 0;
-        int middle = Math.min(cellBytes - MIDDLE - SLACK_BYTES, length - front);
+        int middle = middleOf(length, front);
         byte[] ends = Arrays.copyOfRange(from, start, start + length - middle);
         System.arraycopy(from, start + front + middle, ends, front, ends.length - front);
         cells.setInt(number, FRONT_LENGTH, front);
         cells.setInt(number, MIDDLE_LENGTH, middle);
-        cells.setInt(number, FIRST_TAIL, writeTails(ends));
+        cells.setInt(number, FIRST_TAIL, writeTails(ends, nextTail));
         cells.write(number, MIDDLE, from, start + front, middle);
     }
 
@@ -188,10 +245,10 @@ public final class RecordCells {
     }
 
     /** Gives the first. */
-    private int writeTails(byte[] ends) {
+    private int writeTails(byte[] ends, IntSupplier nextTail) {
         int next = NONE;
         for (int done = (ends.length - 1) / TAIL_LINK * TAIL_LINK; done >= 0; done -= TAIL_LINK) {
-            int tail = takeTail();
+            int tail = nextTail.getAsInt();
             tails.write(tail, 0, ends, done, Math.min(TAIL_LINK, ends.length - done));
             tails.setInt(tail, TAIL_LINK, next);
             next = tail;

@@ -14,8 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -346,7 +344,6 @@ public final class CellLog implements Store {
         }
     }
 
-    /** Of a large table, the next parts are read on other threads while one is visited. */
     @Override
     public void scan(Table table, Consumer<Run> visitor) {
         if (table != LOGGED || nextWrite == 0) {
@@ -361,11 +358,7 @@ public final class CellLog implements Store {
             key = next < endOfLog ? OptionalLong.of(next) : store.firstKeyFrom(table, next);
         }
         try (View now = view()) {
-            Function<Long, Run> read = key -> now.range(table, key, key + SCAN_KEYS);
-            Stream<Run> parts = firstKeys.size() == 1
-                    ? firstKeys.stream().map(read)
-                    : firstKeys.stream().gather(Gatherers.mapConcurrent(RocksStore.scanReaders(), read));
-            parts.forEachOrdered(visitor);
+            ReadAhead.visit(firstKeys, key -> now.range(table, key, key + SCAN_KEYS), visitor);
         }
     }
 

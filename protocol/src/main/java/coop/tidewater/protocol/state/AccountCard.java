@@ -23,7 +23,6 @@ public record AccountCard(PublicKey key, int coop, boolean steward, boolean froz
     private static final int DETAILED = 0x81;
     private static final int MAX_DETAILS_BYTES = 512;
     private static final int SALT_BYTES = 16;
-    private static final Optional<byte[]> NO_DETAILS = Optional.of(new byte[0]);
 
     private record Details(boolean steward, boolean frozen, Optional<Access> shown, Hash ofAccess) {
         static Details of(byte[] bytes, PublicKey key) {
@@ -75,13 +74,27 @@ public record AccountCard(PublicKey key, int coop, boolean steward, boolean froz
     }
 
     /** Empty for an account of version 1, of which nothing is read. */
-    static Optional<byte[]> takeDetails(Decoder in) {
-        if (in.remaining() < 2 || (in.peek(0) & ~1) != PLAIN || in.peek(1) != 0) {
-            return Optional.empty();
-        }
+    private static Optional<byte[]> takeDetails(Decoder in) {
+        return hasDetails(in) ? Optional.of(in.raw(takeLengthOfDetails(in))) : Optional.empty();
+    }
+
+    private static boolean hasDetails(Decoder in) {
+        return in.remaining() >= 2 && (in.peek(0) & ~1) == PLAIN && in.peek(1) == 0;
+    }
+
+    private static int takeLengthOfDetails(Decoder in) {
         boolean isDetailed = in.octet() == DETAILED;
         in.skip(1);
-        return isDetailed ? Optional.of(in.bytes(MAX_DETAILS_BYTES)) : NO_DETAILS;
+        return isDetailed ? in.varint(MAX_DETAILS_BYTES) : 0;
+    }
+
+    /** False for an account of version 1. */
+    static boolean skipsDetails(Decoder in) {
+        boolean hasAny = hasDetails(in);
+        if (hasAny) {
+            in.skip(takeLengthOfDetails(in));
+        }
+        return hasAny;
     }
 
     /** What its guardians are shown beside the leaf. Its salt tells them nothing of the account's own. */
@@ -136,7 +149,7 @@ public record AccountCard(PublicKey key, int coop, boolean steward, boolean froz
         try {
             in.skip(PublicKey.BYTES);
             in.varint();
-            return takeDetails(in).isPresent();
+            return skipsDetails(in);
         } catch (MalformedException noAccount) {
             return false;
         }

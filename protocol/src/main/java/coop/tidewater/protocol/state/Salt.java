@@ -39,7 +39,7 @@ public record Salt(long high, long low) {
 
     /** With all that stands between an account's co-op and its flags. */
     static Salt decode(Decoder in) {
-        if (AccountCard.takeDetails(in).isEmpty()) {
+        if (!AccountCard.skipsDetails(in)) {
             return NONE;
         }
         var salt = new Salt(in.fixed64(), in.fixed64());
