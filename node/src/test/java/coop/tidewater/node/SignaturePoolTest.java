@@ -95,6 +95,30 @@ class SignaturePoolTest {
     }
 
     @Test
+    void forwardedActionsShareABatchAndEachSenderHearsOfItsOwn() {
+        var sizes = new ArrayList<Integer>();
+        var batching = new SignaturePool(
+                new ActionVerifier(NETWORK, new WatchedVerifier(2, sizes), new GoodActions(1)),
+                spotChecker,
+                turns::add,
+                turns::add,
+                THREADS - 1,
+                _ -> {});
+        List<Item> good = eventOf(0, NETWORK, 4).payload().items();
+        Item forged = eventOf(1, Hash.ZERO, 1).payload().items().getFirst();
+        var screened = new ArrayList<List<Item>>();
+
+        batching.screen(List.of(new Item(new byte[1]), forged, good.get(0)), _ -> true, screened::add);
+        batching.screen(good.subList(1, 3), action -> action.number() != 2, screened::add);
+        takeAllTurns();
+        batching.screen(good.subList(3, 4), _ -> true, screened::add);
+        takeAllTurns();
+
+        assertThat(sizes).containsExactly(4, 1);
+        assertThat(screened).containsExactly(good.subList(0, 1), good.subList(2, 3), good.subList(3, 4));
+    }
+
+    @Test
     void anEventThatNoThreadHasReachedIsCheckedWhenItIsApplied() {
         CheckedEvent checked =
                 pool.finish(List.of(check(0, Hash.ZERO)), COMMITTEE).getFirst();

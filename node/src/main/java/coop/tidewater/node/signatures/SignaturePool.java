@@ -28,7 +28,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +47,9 @@ public final class SignaturePool {
     /** At the peak so many come within those turns, and a third more would save only 2%. */
     private static final int GOOD_SIZES_PER_BATCH = 12;
 
+    /** Forwarded actions come a few at a time, and alone cost five times as much. So after a screening the next ones gather for a while. */
+    private static final long SCREENING_GAP_NANOS = 5_000_000;
+
     /** Decoded, a payload takes four times its bytes. Beyond so many, as in an election that stays open, only verdicts are kept. */
     public static final int DECODED_PAYLOAD_BYTES = 64 << 20;
 
@@ -59,6 +61,8 @@ public final class SignaturePool {
 
     /** A turn for every check would pile up behind busy threads, since the applier finishes checks without one. */
     private record Crew(Executor threads, Semaphore turns) {}
+
+    private record Screening(List<Item> items, Predicate<Action> mayCarry, Consumer<List<Item>> wellSigned) {}
 
     private static final Comparator<EventCheck> BY_RANK = Comparator.comparingLong(check -> check.rank);
 
@@ -75,6 +79,7 @@ public final class SignaturePool {
     private final NavigableMap<RoundOf, Map<EventRef, Repute>> reputes = new ConcurrentSkipListMap<>(RoundOf.ORDER);
 
     private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
+    private final Queue<Screening> screenings = new ConcurrentLinkedQueue<>();
     private final Queue<EventCheck> trusted = new ConcurrentLinkedQueue<>();
     private final Queue<EventCheck> ranked = new PriorityBlockingQueue<>(1, BY_RANK);
 
@@ -87,6 +92,7 @@ public final class SignaturePool {
     private final AtomicReference<@Nullable Thread> gatherer = new AtomicReference<>();
     private volatile long gatheringNanos;
     private volatile long lastTurnNanos = System.nanoTime();
+    private volatile long screenedNanos = System.nanoTime() - SCREENING_GAP_NANOS;
 
     /**
      * @param promptThread is as urgent as the node's others, since every peer must check what is not vouched for in time
@@ -166,7 +172,12 @@ public final class SignaturePool {
     }
 
     private boolean isPressing() {
-        return !urgent.isEmpty() || waitingItems.get() >= fullBatch();
+        return !urgent.isEmpty() || isScreeningDue() || waitingItems.get() >= fullBatch();
+    }
+
+    private boolean isScreeningDue() {
+        return !screenings.isEmpty()
+                && (verifier.goodBatchSize() == 1 || System.nanoTime() - screenedNanos >= SCREENING_GAP_NANOS);
     }
 
     private int fullBatch() {
@@ -179,9 +190,13 @@ public final class SignaturePool {
         Thread resting = isPressing ? gatherer.getAndSet(null) : null;
         if (resting != null) {
             LockSupport.unpark(resting);
-        } else if (!(urgent.isEmpty() && trusted.isEmpty() && ranked.isEmpty()) && !beginTurn(prompt) && isPressing) {
+        } else if (!isIdle() && !beginTurn(prompt) && isPressing) {
             beginTurn(humble);
         }
+    }
+
+    private boolean isIdle() {
+        return urgent.isEmpty() && screenings.isEmpty() && trusted.isEmpty() && ranked.isEmpty();
     }
 
     private boolean beginTurn(Crew crew) {
@@ -199,6 +214,10 @@ public final class SignaturePool {
             Runnable first = urgent.poll();
             if (first != null) {
                 first.run();
+                return;
+            }
+            if (isScreeningDue()) {
+                screenSome();
                 return;
             }
             lastTurnNanos = System.nanoTime();
@@ -343,23 +362,43 @@ public final class SignaturePool {
 
     /** Finds the items that are well-signed actions, of a form that may be carried. */
     public void screen(List<Item> items, Predicate<Action> mayCarry, Consumer<List<Item>> wellSigned) {
-        offer(urgent, () -> {
-            var readable = new ArrayList<Item>(items.size());
-            var actions = new ArrayList<Action>(items.size());
-            for (Item item : items) {
-                try {
-                    actions.add(Action.of(item.bytes()));
-                    readable.add(item);
-                } catch (MalformedException notAnAction) {
-                    // It is left out.
+        offer(screenings, new Screening(items, mayCarry, wellSigned));
+    }
+
+    private void screenSome() {
+        var taken = new ArrayList<Screening>();
+        var readable = new ArrayList<List<Action>>();
+        var all = new ArrayList<Action>();
+        for (Screening next; all.size() < fullBatch() && (next = screenings.poll()) != null; ) {
+            taken.add(next);
+            readable.add(actionsAmong(next.items));
+            all.addAll(readable.getLast());
+        }
+        if (screenings.isEmpty()) {
+            screenedNanos = System.nanoTime();
+        }
+        boolean[] verdicts = verifier.verifyAll(all);
+        for (int index = 0, judged = 0; index < taken.size(); index++) {
+            var wellSigned = new ArrayList<Item>();
+            for (Action action : readable.get(index)) {
+                if (verdicts[judged++] && taken.get(index).mayCarry.test(action)) {
+                    wellSigned.add(action.toItem());
                 }
             }
-            boolean[] verdicts = verifier.verifyAll(actions);
-            wellSigned.accept(IntStream.range(0, verdicts.length)
-                    .filter(index -> verdicts[index] && mayCarry.test(actions.get(index)))
-                    .mapToObj(readable::get)
-                    .toList());
-        });
+            taken.get(index).wellSigned.accept(wellSigned);
+        }
+    }
+
+    private static List<Action> actionsAmong(List<Item> items) {
+        var actions = new ArrayList<Action>(items.size());
+        for (Item item : items) {
+            try {
+                actions.add(Action.of(item.bytes()));
+            } catch (MalformedException notAnAction) {
+                // It is left out.
+            }
+        }
+        return actions;
     }
 
     public int eventsHeld() {
@@ -367,6 +406,6 @@ public final class SignaturePool {
     }
 
     public int checksQueued() {
-        return urgent.size() + trusted.size() + ranked.size();
+        return urgent.size() + screenings.size() + trusted.size() + ranked.size();
     }
 }
