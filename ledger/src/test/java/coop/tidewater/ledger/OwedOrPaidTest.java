@@ -385,6 +385,27 @@ class OwedOrPaidTest extends TenantAndLandlord {
     }
 
     @Test
+    void norDoesItPayASettledInvoiceAgain() {
+        bill(LANDLORD, TENANT, "No. 7", 4);
+        assertThat(byHand(4, "No. 7")).isEqualTo(DONE);
+        becomeTreasury();
+
+        assertThat(Stream.of("No. 7", "No. 7 (checked)")
+                        .map(name ->
+                                byOfficers(new Operation.PayRequest(LANDLORD, 4, name, town.nowMillis() / 1000), 0)))
+                .containsExactly(ALREADY_PAID, ALREADY_PAID);
+    }
+
+    @Test
+    void aRowDoesNotPayAnInvoiceAgainAfter400Days() {
+        bill(LANDLORD, TENANT, "No. 7", 4);
+        assertThat(byHand(4, "No. 7")).isEqualTo(DONE);
+        passDays(402);
+
+        assertThat(byRow("Old bills", 4, "No. 7")).isEqualTo(ALREADY_PAID);
+    }
+
+    @Test
     void anApprovalEndsWithTheMonthThatItWasFor() {
         rentAsTreasury();
         var payment = new Operation.PayRequest(LANDLORD, 30, "rent", 0);
