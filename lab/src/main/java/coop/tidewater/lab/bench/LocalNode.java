@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ final class LocalNode {
 
     NodeFolder folder() {
         return folder;
+    }
+
+    synchronized long pid() {
+        return Objects.requireNonNull(process).pid();
     }
 
     /** Call it before the first start, if the node is ever to {@link #losePower}. */

@@ -131,6 +131,7 @@ final class PlayedGossip {
     }
 
     private PlayedNode anyNode() {
-        return nodes.get(random.nextInt(nodes.size()));
+        PlayedNode node = nodes.get(random.nextInt(nodes.size()));
+        return node.isDead ? anyNode() : node;
     }
 }

@@ -13,6 +13,7 @@ import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
+import coop.tidewater.replica.dag.EventServer;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
@@ -205,8 +206,15 @@ final class PlayedGraph {
 
     void serve(PlayedNode node, EventRequest want) {
         Event event = Slot.creatorOf(want.packedSlot()) < roster.size() ? graph.first(want.packedSlot()) : null;
-        if (event != null && want.kind() != EventRequest.Kind.OTHER_THAN) {
-            node.send(want.isExact() ? CompactEvent.whole(event) : CompactEvent.bare(event));
+        if (event == null) {
+            return;
+        }
+        switch (want.kind()) {
+            case ANY -> node.send(CompactEvent.bare(event));
+            case EXACTLY -> node.send(CompactEvent.whole(event));
+            case PARENTS -> node.send(Message.Parents.of(event));
+            case BEFORE -> EventServer.chainBefore(event, graph).forEach(link -> node.send(CompactEvent.bare(link)));
+            case AFTER, OTHER_THAN -> {}
         }
     }
 

@@ -23,6 +23,9 @@ final class PlayedNode {
     /** As the real node's last status has it. */
     boolean pushes = true;
 
+    /** A dead node makes no events, and its link is closed. */
+    volatile boolean isDead;
+
     private final Queue<Item> forwarded = new ArrayDeque<>();
 
     PlayedNode(int id, NodeKeys keys, Mesh link, int rosterSize) {
@@ -35,15 +38,17 @@ final class PlayedNode {
 
     /** Any thread may call this. The messages go out in one write. */
     void send(Message... messages) {
-        for (Message message : messages) {
-            link.send(TO_THE_REAL_NODE, message);
+        if (!isDead) {
+            Arrays.stream(messages).forEach(this::sendWithTheNext);
+            link.flush();
         }
-        link.flush();
     }
 
     /** Any thread may call this. It goes out in the next write. */
     void sendWithTheNext(Message message) {
-        link.send(TO_THE_REAL_NODE, message);
+        if (!isDead) {
+            link.send(TO_THE_REAL_NODE, message);
+        }
     }
 
     void carry(Item item) {

@@ -125,6 +125,14 @@ public final class PlayedNodes implements AutoCloseable {
         gossipThread.execute(() -> gossip.spread(actions));
     }
 
+    /** Leaves a bare supermajority, which includes the real node. Its sites stay alike in size. */
+    public void killAllThatAreSpare() {
+        List<PlayedNode> spare = nodes.subList(roster.supermajority() - 1, nodes.size());
+        spare.forEach(node -> node.isDead = true);
+        spare.forEach(node -> Thread.ofVirtual().start(node.link::close));
+        gossipThread.after(STATUS_MILLIS, this::tellTheRealNodeIfItIsAwaited);
+    }
+
     public long certifiedPosition() {
         return ledger.certified().header().position();
     }
@@ -139,7 +147,10 @@ public final class PlayedNodes implements AutoCloseable {
         boolean isNew = !linked.get(node.id);
         linked.set(node.id);
         if (isNew && linked.cardinality() == nodes.size()) {
-            gossipThread.repeat(0, Tuning.LOOK_MILLIS, () -> nodes.forEach(graph::author));
+            gossipThread.repeat(
+                    0,
+                    Tuning.LOOK_MILLIS,
+                    () -> nodes.stream().filter(each -> !each.isDead).forEach(graph::author));
             gossipThread.repeat(STATUS_MILLIS, STATUS_MILLIS, gossip::sendAnyStatus);
             gossipThread.repeat(STATUS_MILLIS, STATUS_MILLIS, gossip::takeBackOffers);
         }
@@ -149,12 +160,23 @@ public final class PlayedNodes implements AutoCloseable {
         doors.forEach(door -> door.certified(receipts));
         gossipThread.execute(
                 () -> graph.certifiedThrough(receipts.block().header().round()));
+        gossipThread.after(STATUS_MILLIS / 2, this::tellTheRealNodeIfItIsAwaited);
+    }
+
+    private void tellTheRealNodeIfItIsAwaited() {
+        long freshRound = graph.highestRound() - Tuning.FRESH_ROUNDS;
+        if (nodes.getLast().isDead
+                && graph.tipOf(REAL_NODE)
+                        .filter(tip -> tip.round() >= freshRound)
+                        .isEmpty()) {
+            nodes.forEach(gossip::sendStatus);
+        }
     }
 
     @Override
     public void close() {
         workers.forEach(Worker::close);
-        nodes.parallelStream().forEach(node -> node.link.close());
+        nodes.parallelStream().filter(node -> !node.isDead).forEach(node -> node.link.close());
         doors.forEach(ApiServer::close);
         checkers.close();
         ledger.close();

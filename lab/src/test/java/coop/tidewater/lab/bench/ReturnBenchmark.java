@@ -52,6 +52,9 @@ final class ReturnBenchmark implements Callable<Integer> {
     @Option(names = "--node-cores", description = "By default it shares the runner's.")
     private int nodeCores;
 
+    @Mixin
+    private NeededNode needed;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new ReturnBenchmark()).execute(arguments));
     }
@@ -72,6 +75,7 @@ final class ReturnBenchmark implements Callable<Integer> {
             }
             try (var saboteur = new Saboteur(
                     plan, genesis, network, step -> say(step + ", at position " + played.certifiedPosition()))) {
+                needed.begin(network);
                 feed(plan, genesis.hash(), played, saboteur);
             }
             node.log().forEach(System.out::println);
@@ -146,7 +150,7 @@ final class ReturnBenchmark implements Callable<Integer> {
         return Signature.of(bytes);
     }
 
-    private static void say(String news) {
+    static void say(String news) {
         System.out.println(Instant.now() + " " + news);
     }
 }

@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.lab.liar.Middleman;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
@@ -10,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No event reaches one node for longer than the graph is deep. Then a third of the others are killed. */
 class SuddenlyNeededTest {
@@ -57,5 +60,40 @@ class SuddenlyNeededTest {
         assertThat(seconds.get(KILL_SECOND + 1).round())
                 .isGreaterThan(seconds.get(KILL_SECOND - 1).round() + 3);
         assertThat(signedRounds).isNotEmpty().allMatch(round -> round >= certifiedRound);
+    }
+
+    /** Its peers' last shares name a height that is out of date, and among a hundred their statuses come round only in ten seconds. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.5, 4})
+    void itsGraphDoesNotWaitForALedgerThatHasStoodStillForSoLong(double stillSeconds) {
+        int nodes = 100;
+        int killSecond = 8;
+        int end = killSecond + 3;
+        var seconds = new ArrayList<RunRecorder.Second>();
+
+        Result result = new Script(nodes)
+                .withStandIns()
+                .foundedIn(Version.FOURTH)
+                .during(3, end, new Wiretap(nodes - 1, clock -> new Middleman() {
+                    @Override
+                    public void incoming(int peer, Message message, Channel replica) {
+                        boolean isHeldBack = message instanceof CompactEvent
+                                ? clock.nowMillis() < 1000 * killSecond
+                                : message instanceof Message.Slice
+                                        && clock.nowMillis() >= 1000 * (killSecond - stillSeconds);
+                        if (!isHeldBack) {
+                            replica.pass(peer, message);
+                        }
+                    }
+                }))
+                .during(
+                        killSecond,
+                        end,
+                        new SimFault.Crash(IntStream.range(0, nodes / 3).boxed().toList(), false))
+                .run(end, seconds::add);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(seconds.get(killSecond + 1).highestHeight())
+                .isGreaterThan(seconds.get(killSecond).highestHeight() + 2);
     }
 }

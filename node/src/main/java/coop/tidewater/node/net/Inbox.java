@@ -19,6 +19,7 @@ final class Inbox {
     private final List<CompactEvent> events = new ArrayList<>();
     private final List<PublicKey> keys = new ArrayList<>();
     private final List<Runnable> heldBack = new ArrayList<>();
+    private List<PublicKey> keysByCreator = List.of();
     private Ed25519Verifier verifier = Ed25519Verifier.ONE_BY_ONE;
 
     /** @param loop runs a task once the present pass has ended */
@@ -27,16 +28,20 @@ final class Inbox {
     }
 
     void follow(Roster roster) {
-        verifier = new BatchVerifier(roster.seats().stream().map(Seat::nodeKey).toList());
+        keysByCreator = roster.seats().stream().map(Seat::nodeKey).toList();
+        verifier = new BatchVerifier(keysByCreator);
     }
 
-    /** To be called before the event is {@linkplain #tell told} of. */
-    void check(CompactEvent event, PublicKey key) {
+    /** To be called before the event is {@linkplain #tell told} of. Pulled ones count too: a node that is needed pulls thousands. */
+    void check(CompactEvent event) {
+        if (event.ref().creator() >= keysByCreator.size()) {
+            return;
+        }
         if (events.isEmpty()) {
             loop.execute(this::flush);
         }
         events.add(event);
-        keys.add(key);
+        keys.add(keysByCreator.get(event.ref().creator()));
     }
 
     void tell(Runnable news) {

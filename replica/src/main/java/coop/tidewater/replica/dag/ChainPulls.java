@@ -1,6 +1,7 @@
 package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.CHAIN_EVENTS;
+import static coop.tidewater.replica.Tuning.OVERDUE_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
@@ -47,14 +48,24 @@ final class ChainPulls {
         arrivedMillis = clock.nowMillis();
     }
 
-    /** Whether a chain that is on its way should bring the event. Chains come bare. */
+    /** Whether a chain that is on its way should bring the event. */
     boolean shouldBring(EventRequest request) {
-        return !request.isExact()
-                && !byCreator.isEmpty()
+        return !byCreator.isEmpty()
                 && byCreator.get(Slot.creatorOf(request.packedSlot())) instanceof Asked last
-                && request.round() > last.round - CHAIN_EVENTS
+                && (isDue(last, request.round()) || mayBeUnread(last, request.round()));
+    }
+
+    private boolean isDue(Asked last, long round) {
+        return round > last.round - CHAIN_EVENTS
                 && clock.nowMillis() < last.firstMillis + STUCK_MILLIS
                 && clock.nowMillis() < Math.clamp(arrivedMillis + SWEEP_MILLIS, last.dueMillis, last.lastMillis);
+    }
+
+    /** A starved node takes seconds to read its chains, and to come to the next. Whatever else it asked for would only double them. */
+    private boolean mayBeUnread(Asked last, long round) {
+        return round <= last.round
+                && peers.link().isOnlyShortOfProcessor()
+                && clock.nowMillis() < Math.min(arrivedMillis + OVERDUE_MILLIS, last.firstMillis + STALL_MILLIS);
     }
 
     /** Does nothing if a chain was asked for lately, or if no later event of its creator's waits for this one. */
@@ -63,7 +74,7 @@ final class ChainPulls {
         long round = missing.request.round();
         if (byCreator.get(creator) instanceof Asked last
                 && round > last.round - CHAIN_EVENTS
-                && clock.nowMillis() < last.lastMillis) {
+                && (clock.nowMillis() < last.lastMillis || mayBeUnread(last, round))) {
             return;
         }
         BufferedEvent child = missing.waitingDependents()

@@ -129,25 +129,31 @@ public final class EventServer {
     }
 
     private void serveChainBefore(int peer, @Nullable Event newest) {
-        Event event = newest;
-        for (int left = CHAIN_EVENTS;
-                left > 0 && event != null && !event.parents().isEmpty();
-                left--) {
-            EventRef before = event.parents().getFirst();
-            event = before.creator() == event.creator() ? graph.find(before) : null;
-            if (event != null && !passOn(peer, event)) {
+        for (Event event : chainBefore(newest, graph)) {
+            if (!passOn(peer, event)) {
                 return;
             }
         }
     }
 
+    /** What a request for the events before this one is answered with, in that order. */
+    public static List<Event> chainBefore(@Nullable Event newest, Hashgraph graph) {
+        var chain = new ArrayList<Event>();
+        for (Event event = newest;
+                chain.size() < CHAIN_EVENTS && event != null && !event.parents().isEmpty(); ) {
+            EventRef before = event.parents().getFirst();
+            event = before.creator() == event.creator() ? graph.find(before) : null;
+            if (event != null) {
+                chain.add(event);
+            }
+        }
+        return chain;
+    }
+
     private boolean send(int peer, Event event, Kind asked) {
         Message message = switch (asked) {
             case EXACTLY -> CompactEvent.whole(event);
-            case PARENTS ->
-                new Message.Parents(
-                        event.ref(),
-                        event.parents().stream().map(EventRef::hash).toList());
+            case PARENTS -> Message.Parents.of(event);
             default -> CompactEvent.bare(event);
         };
         return send(peer, event.ref(), message, asked);

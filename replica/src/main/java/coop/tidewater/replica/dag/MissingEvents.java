@@ -168,6 +168,11 @@ final class MissingEvents {
         };
     }
 
+    /** Whether the time that it takes to keep track of what is missing holds up this node, or its peers. */
+    boolean isPressed() {
+        return ration.isAwaited() || peers.link().isOnlyShortOfProcessor();
+    }
+
     boolean hasRoomFor(int peer) {
         return peer == BufferedEvent.FROM_LOG || countByOpener.getOrDefault(peer, 0) < MISSING_EVENTS / roster.size();
     }
@@ -204,7 +209,10 @@ final class MissingEvents {
         long now = clock.nowMillis();
         if (!request.isExact() || buffered.find(request) != null || !needsAPermit.test(request.ref())) {
             barred.remove(missing);
-            if (!fetcher.wants(request) && !chains.shouldBring(request) && ration.allows(missing)) {
+            // Chains come bare, which will not do for an event that is here in that form.
+            if (!fetcher.wants(request)
+                    && (!chains.shouldBring(request) || buffered.find(request) != null)
+                    && ration.allows(missing)) {
                 fetcher.want(request, delayMillis);
             }
         } else if (tips.isForker(creator)) {

@@ -2,6 +2,7 @@ package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.AWAITED_AT_ONCE;
 import static coop.tidewater.replica.Tuning.BUFFER_MILLIS;
+import static coop.tidewater.replica.Tuning.SCOUTS_PER_ROUND;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
@@ -133,9 +134,11 @@ final class ParentResolver {
     /** False if its sender has run out of room. */
     private boolean awaitAbsent(BufferedEvent child, @Nullable EventRef[] held) {
         Event whole = child.event.wholeEvent();
-        boolean areOnTheirWay = !child.isOutOfTurn && countUnheardOf(child, held) > roster.tolerated();
+        int looks = awaitsOnlyItsSelfParent(child, held) ? 1 : held.length;
+        boolean areOnTheirWay =
+                !child.isOutOfTurn && (looks < held.length || countUnheardOf(child, held) > roster.tolerated());
         int seenTo = 0;
-        for (int step = 0; step < held.length; step++) {
+        for (int step = 0; step < looks; step++) {
             // The self-parent, and then from a place of its own, so that every event has children that wait for it.
             int i = step == 0 ? 0 : 1 + (step + child.ref().creator()) % (held.length - 1);
             long slot = child.event.parentSlot(i);
@@ -155,6 +158,23 @@ final class ParentResolver {
             }
         }
         return true;
+    }
+
+    /**
+     * Far above the graph, a round's events all lack the same parents, and to note that for each would cost more than to admit it. So a
+     * few look for all, and the others only once their self-parents are in.
+     */
+    private boolean awaitsOnlyItsSelfParent(BufferedEvent child, @Nullable EventRef[] held) {
+        long selfParent = child.event.parentSlot(0);
+        int creator = child.ref().creator();
+        return child.isCompact()
+                && !tips.isWithinReach(child.round())
+                && missing.isPressed()
+                && held[0] == null
+                && Slot.creatorOf(selfParent) == creator
+                && Slot.roundOf(selfParent) >= graph.floor()
+                && !tips.isForker(creator)
+                && (creator + child.round()) % Math.max(1, roster.size() / SCOUTS_PER_ROUND) != 0;
     }
 
     /** If they are more than liars can have kept back, this node has yet to read them from its links. */

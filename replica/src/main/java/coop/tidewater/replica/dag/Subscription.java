@@ -13,7 +13,8 @@ import coop.tidewater.replica.peers.LinkEstimate;
  * link is prompt again or its peers stop without it. Times are counted in sweeps, so a pause of this node's is none.
  *
  * <p>If it is then needed, it must pull the whole depth of the graph, which takes several round trips. So a node that may be
- * merely distant goes on listening until the floor should have passed its gap, and never stops for good.
+ * merely distant goes on listening until the floor should have passed its gap, and never stops for good. One that is
+ * merely short of processor goes on too: to keep events takes a third of the time that it takes to pull and admit them.
  */
 public final class Subscription {
     /** What the echoes and the events show. */
@@ -25,7 +26,7 @@ public final class Subscription {
 
         /** Any one sign of congestion also shows on a distant link, so it takes two. */
         public static Link of(LinkEstimate link, boolean areEventsBehind, boolean hasAnyFaltered) {
-            if (!link.isLagging()) {
+            if (!link.isLagging() || link.isOnlyShortOfProcessor()) {
                 return PROMPT;
             }
             int signs = (link.isCongested() ? 1 : 0) + (areEventsBehind ? 1 : 0) + (hasAnyFaltered ? 1 : 0);

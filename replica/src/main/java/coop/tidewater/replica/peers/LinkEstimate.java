@@ -5,6 +5,8 @@ import static coop.tidewater.replica.Tuning.LINK_CUT;
 import static coop.tidewater.replica.Tuning.LINK_GAIN;
 import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.STARVED_SHARE;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.replica.host.Clock;
 
@@ -16,6 +18,7 @@ public final class LinkEstimate {
     private final Clock clock;
     private long configuredBytesPerSecond;
     private double share = 1;
+    private boolean isStarved;
     private long unqueuedMillis;
     private long promptMillis;
     private long heardUpToMillis;
@@ -54,6 +57,16 @@ public final class LinkEstimate {
     /** When the newest status left whose echo has come. Anything else that this node has heard may be as old. */
     public long heardUpToMillis() {
         return heardUpToMillis;
+    }
+
+    /** Inputs have kept the replica's thread so busy, from 0 to 1. Echoes wait among them. */
+    public void sawBusy(double busyShare) {
+        isStarved = busyShare > STARVED_SHARE;
+    }
+
+    /** Whether late echoes may well have queued for the processor, and not for the link, and this node still reads all in good time. */
+    public boolean isOnlyShortOfProcessor() {
+        return isStarved && clock.nowMillis() - heardUpToMillis < STUCK_MILLIS;
     }
 
     /** @param hasPeers whether enough are connected for their silence to say anything about the link */

@@ -7,6 +7,7 @@ import static coop.tidewater.replica.Tuning.DOWNLOADS_PER_PEER;
 import static coop.tidewater.replica.Tuning.DOWNLOADS_UNDER_WAY;
 import static coop.tidewater.replica.Tuning.DOWNLOAD_BYTES_UNDER_WAY;
 import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
+import static coop.tidewater.replica.Tuning.SKIPPED_BYTES_UNDER_WAY;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.SMOOTHING;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
@@ -46,9 +47,11 @@ public final class Downloader {
                 clock);
 
         final Slices slices;
+        final int underWayBytes;
         double usualBytes;
 
-        Line(long roomBytes, long firstGuessBytes) {
+        Line(long roomBytes, int underWayBytes, long firstGuessBytes) {
+            this.underWayBytes = underWayBytes;
             slices = new Slices(roomBytes, fetcher::awaits);
             usualBytes = (double) firstGuessBytes;
             fetcher.keepTo(this);
@@ -79,6 +82,8 @@ public final class Downloader {
         }
     }
 
+    private static final int USUAL_BLOCK_BYTES = DOWNLOAD_BYTES_UNDER_WAY / CANDIDATES;
+
     private final Peers peers;
     private final Clock clock;
     private final long blockRoomBytes;
@@ -99,7 +104,8 @@ public final class Downloader {
         this.peers = peers;
         this.clock = clock;
         this.blockRoomBytes = blockRoomBytes;
-        this.shortAnswers = newLine(DOWNLOAD_BYTES_UNDER_WAY, Message.Slice.MAX_BYTES / SMOOTHING);
+        this.shortAnswers =
+                newLine(DOWNLOAD_BYTES_UNDER_WAY, DOWNLOAD_BYTES_UNDER_WAY, Message.Slice.MAX_BYTES / SMOOTHING);
     }
 
     /** The pieces that are wanted from now on are of the snapshot at that height. After a mass restart, many peers lack it too. */
@@ -132,15 +138,15 @@ public final class Downloader {
         if (request instanceof Message.AskBlock block && !block.withBody()) {
             return shortAnswers;
         }
-        return byLane.computeIfAbsent(
-                SyncServer.laneOf(request),
-                lane -> lane == Lane.BLOCKS
-                        ? newLine(blockRoomBytes, DOWNLOAD_BYTES_UNDER_WAY / CANDIDATES)
-                        : newLine(UNCHECKED_BYTES, Message.Slice.MAX_BYTES));
+        return byLane.computeIfAbsent(SyncServer.laneOf(request), lane -> switch (lane) {
+            case BLOCKS -> newLine(blockRoomBytes, DOWNLOAD_BYTES_UNDER_WAY, USUAL_BLOCK_BYTES);
+            case SKIPPED_BLOCKS -> newLine(UNCHECKED_BYTES, SKIPPED_BYTES_UNDER_WAY, USUAL_BLOCK_BYTES);
+            default -> newLine(UNCHECKED_BYTES, DOWNLOAD_BYTES_UNDER_WAY, Message.Slice.MAX_BYTES);
+        });
     }
 
-    private Line newLine(long roomBytes, long firstGuessBytes) {
-        lines.add(new Line(roomBytes, firstGuessBytes));
+    private Line newLine(long roomBytes, int underWayBytes, long firstGuessBytes) {
+        lines.add(new Line(roomBytes, underWayBytes, firstGuessBytes));
         return lines.getLast();
     }
 
@@ -159,9 +165,7 @@ public final class Downloader {
         int underWay = line.fetcher.size();
         double bytes = underWay * line.usualBytes;
         if (underWay >= 2 && !line.fetcher.wants(request)) {
-            if (underWay >= DOWNLOADS_UNDER_WAY
-                    || bytes >= DOWNLOAD_BYTES_UNDER_WAY
-                    || !line.fetcher.hasRoomFor(request)) {
+            if (underWay >= DOWNLOADS_UNDER_WAY || bytes >= line.underWayBytes || !line.fetcher.hasRoomFor(request)) {
                 return false;
             }
             if (bytes >= Message.Slice.MAX_BYTES && balance() <= 0) {

@@ -90,8 +90,12 @@ public final class VoteFirst {
         }
     }
 
-    /** Each round of an epoch gives one block, so an honest peer's height tells which round is certified, unless the epoch has ended. */
-    public void sweep() {
+    /**
+     * Each round of an epoch gives one block, so an honest peer's height tells which round is certified, unless the epoch has ended.
+     *
+     * @param isAwaited whether the peers have left the graph behind, and cannot go on without it. It then never waits for the ledger
+     */
+    public void sweep(boolean isAwaited) {
         long lagBlocks = peers.honestHeight() - certifier.certified().height();
         long certifiedRound = certifier.ledgerRound() + lagBlocks;
         boolean havePeersGoneBack = peers.honestHeight() >= 0
@@ -102,11 +106,17 @@ public final class VoteFirst {
                         : 0;
         strandedHeight = certifier.certified().height();
         // A countersigner is of use however its ledger lags, but only if its events do not slow to a crawl.
-        boolean isLeftBehind = certifiedRound - graph.decidedRound() > graph.depth()
+        boolean isLeftBehind = isAwaited
+                || certifiedRound - graph.decidedRound() > graph.depth()
                 || (certifier.mayCountersign() && lagBlocks > UNCERTIFIED_ROUNDS / 2);
         boolean hasCaughtUp =
                 certifier.ledgerRound() >= certifier.certifiedRound() - 1 && !isLeftBehind && lagBlocks <= FRESH_ROUNDS;
         waitingBytes.headMap(certifier.ledgerRound(), true).clear();
+        if (isAwaited && isFull) {
+            waitingBytes.headMap(certifiedRound, true).clear();
+            certifier.leaveToBlocksThrough(certifiedRound);
+            isFull = false;
+        }
         isFull = !hasCaughtUp
                 && (isFull
                         || waitingBytes.values().stream()

@@ -18,9 +18,13 @@ import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventRequest;
 import coop.tidewater.replica.wire.Message;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -39,6 +43,11 @@ class NeededNodeTest {
 
     private final TestGraph network = new TestGraph(SEATS);
     private final TestGraph node = new TestGraph(SEATS);
+
+    /** Peers take turns, as on the replica's thread. */
+    private final SequencedMap<Integer, Queue<CompactEvent>> unreadByPeer = new LinkedHashMap<>();
+
+    private int answersPerTrip = Integer.MAX_VALUE;
 
     NeededNodeTest() {
         long floor = CERTIFIED_ROUND - node.graph.depth();
@@ -79,6 +88,18 @@ class NeededNodeTest {
         tripsToRejoin(_ -> true);
 
         assertThat(node.host.counters.count(Mark.EVENTS_PULLED_WHOLE)).isLessThanOrEqualTo(SEATS + LATE_CREATORS);
+    }
+
+    @Test
+    void oneThatTakesSecondsToReadTheAnswersAsksForFewEventsTwice() {
+        answersPerTrip = SEATS / 2;
+        node.host.link.sawBusy(1);
+        tripsToRejoin(_ -> true);
+
+        assertThat(node.graph.highestRound()).isEqualTo(TOP_ROUND);
+        assertThat(node.host.counters.count(Mark.EVENTS_DUPLICATE)
+                        + unreadByPeer.values().stream().mapToInt(Queue::size).sum())
+                .isLessThan(node.graph.size() / 10);
     }
 
     @Test
@@ -145,8 +166,23 @@ class NeededNodeTest {
             for (TestNode.Sent sent : pulls) {
                 ((Message.Pull) sent.message()).wants().forEach(request -> answer(sent.peer(), request, servesChains));
             }
+            readAnswers();
         }
         return trips;
+    }
+
+    private void readAnswers() {
+        for (int left = answersPerTrip; left > 0 && !unreadByPeer.isEmpty(); left--) {
+            var turn = unreadByPeer.pollFirstEntry();
+            node.buffer.receive(turn.getKey(), turn.getValue().remove());
+            if (!turn.getValue().isEmpty()) {
+                unreadByPeer.putLast(turn.getKey(), turn.getValue());
+            }
+        }
+    }
+
+    private void send(int peer, CompactEvent event) {
+        unreadByPeer.computeIfAbsent(peer, _ -> new ArrayDeque<>()).add(event);
     }
 
     private void tick() {
@@ -167,10 +203,10 @@ class NeededNodeTest {
                         .findFirst()
                         .orElseThrow();
                 link = Objects.requireNonNull(network.graph.find(before));
-                node.buffer.receive(peer, CompactEvent.bare(link));
+                send(peer, CompactEvent.bare(link));
             }
         } else if (request.isMetBy(event.ref())) {
-            node.buffer.receive(peer, request.isExact() ? CompactEvent.whole(event) : CompactEvent.bare(event));
+            send(peer, request.isExact() ? CompactEvent.whole(event) : CompactEvent.bare(event));
         }
     }
 }

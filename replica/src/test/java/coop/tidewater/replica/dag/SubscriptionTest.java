@@ -10,6 +10,7 @@ import static coop.tidewater.replica.dag.Subscription.Link.DISTANT;
 import static coop.tidewater.replica.dag.Subscription.Link.PROMPT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.replica.TestNode;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +61,20 @@ class SubscriptionTest {
             assertThat(millisUntilItChanges(1, 1, DISTANT)).isEqualTo((2 * DEPTH + 1) * SWEEP_MILLIS);
             assertThat(millisUntilItChanges(1, 1, DISTANT)).isEqualTo(UNSUBSCRIBED_MILLIS);
         }
+    }
+
+    @Test
+    void lateEchoesAreNotLaidToTheLinkWhileTheThreadIsStarvedAndStillReadsAllInGoodTime() {
+        var node = new TestNode(4);
+        node.link.sawEcho(node.peers.get(1), 0);
+        node.pass(SLOW_MILLIS);
+        assertThat(Subscription.Link.of(node.link, true, true)).isEqualTo(CONGESTED);
+
+        node.link.sawBusy(1);
+        assertThat(Subscription.Link.of(node.link, true, true)).isEqualTo(PROMPT);
+
+        node.pass(STUCK_MILLIS);
+        assertThat(Subscription.Link.of(node.link, true, true)).isEqualTo(CONGESTED);
     }
 
     private int millisOff() {

@@ -124,6 +124,28 @@ class FillerTest {
                 .containsExactly(new Message.AskChains(1, HEIGHT), new Message.AskChains(HEIGHT, HEIGHT));
     }
 
+    /** The blocks after a stall have 5 MB each, and the node's votes would queue behind them. */
+    @Test
+    void skippedBlocksAreAskedForTwoAtATimeUntilTheyProveShort() {
+        var wide = new TestNode(100);
+        var itsFiller = new Filler(
+                new Downloader(wide.peers, wide, 1 << 20),
+                TestNode.ALL_SIGNATURES_HOLD,
+                certifier::lineage,
+                wide.effects,
+                wide,
+                wide.counters);
+        wide.peers.seated().forEach(peer -> wide.peers.claims(peer.id, 100, 0));
+        itsFiller.owes(new Arrears(Optional.of(new Arrears.Gap(1, 100, 100)), Optional.empty(), false));
+
+        for (int sweep = 0; sweep < 5; sweep++) {
+            wide.pass(100);
+            itsFiller.tick(false, true);
+        }
+
+        assertThat(wide.sent).hasSize(2);
+    }
+
     private void lack(Arrears.Gap gap) {
         filler.owes(new Arrears(Optional.of(gap), Optional.empty(), false));
     }

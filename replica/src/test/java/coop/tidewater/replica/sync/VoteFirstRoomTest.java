@@ -3,6 +3,7 @@ package coop.tidewater.replica.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
@@ -41,10 +42,26 @@ class VoteFirstRoomTest {
     }
 
     @Test
+    void ifItIsThenAwaitedItLeavesThoseRoundsToBlocksAndGoesOn() {
+        peersReach(100);
+        certifier.ordered(new OrderedRound(300, 0, 0, List.of()));
+        voteFirst.heard(EVENT);
+        voteFirst.heard(EVENT);
+        peersReach(400);
+        assertThat(voteFirst.isWilling()).isFalse();
+
+        voteFirst.sweep(true);
+
+        assertThat(voteFirst.isWilling()).isTrue();
+        assertThat(certifier.certifiedRound() - certifier.ledgerRound()).isEqualTo(400);
+        assertThat(certifier.deferredAt(301)).isEmpty();
+    }
+
+    @Test
     void oneLiarsHeightRaisesNoFloor() {
         peersReach(0);
         node.peers.claims(1, 1_000, 0);
-        voteFirst.sweep();
+        voteFirst.sweep(false);
 
         assertThat(certifier.certifiedRound()).isEqualTo(certifier.ledgerRound());
     }
@@ -65,7 +82,7 @@ class VoteFirstRoomTest {
         LongStream.range(100, 200).forEach(this::peersReach);
         assertThat(voteFirst.isWilling()).isFalse();
 
-        LongStream.range(0, Tuning.STUCK_MILLIS / Tuning.SWEEP_MILLIS).forEach(_ -> voteFirst.sweep());
+        LongStream.range(0, Tuning.STUCK_MILLIS / Tuning.SWEEP_MILLIS).forEach(_ -> voteFirst.sweep(false));
         peersReach(200);
         assertThat(voteFirst.isOn()).isTrue();
     }
@@ -83,6 +100,6 @@ class VoteFirstRoomTest {
 
     private void peersReach(long height) {
         node.peers.seated().forEach(peer -> node.peers.claims(peer.id, height, 0));
-        voteFirst.sweep();
+        voteFirst.sweep(false);
     }
 }
