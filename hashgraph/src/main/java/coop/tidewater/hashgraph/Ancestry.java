@@ -3,10 +3,8 @@ package coop.tidewater.hashgraph;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,20 +14,41 @@ import org.jspecify.annotations.Nullable;
 final class Ancestry {
     private static final int[] NO_CELLS = {};
 
+    private final HeldParents parents;
+
     /** The sources that were the first to come in their slots, whose cells are few enough for a bitmap. */
     private final BitSet firstSources;
+
+    private final int[] forkSources;
 
     /** From the parents' names, so the same at every node and floor. Cells are not: they depend on which fork came first. */
     private final BitSet sourceCreators;
 
-    private int[] forkSources = NO_CELLS;
-    private List<EventRef> olderParents = List.of();
     private int firstChoice = Round.NO_CELL;
     private long drawnLot = Long.MAX_VALUE;
 
-    private Ancestry(int rosterSize) {
-        firstSources = new BitSet(rosterSize);
-        sourceCreators = new BitSet(rosterSize);
+    /** @param others the parents that are not the first in their slots, held or not */
+    private Ancestry(long sourceRound, HeldParents parents, List<EventRef> others, Rounds rounds) {
+        this.parents = parents;
+        this.firstSources = parents.firstsIn(sourceRound);
+        this.sourceCreators = (BitSet) firstSources.clone();
+        var forks = new ArrayList<Integer>(0);
+        for (EventRef parent : others) {
+            if (parent.round() == sourceRound) {
+                sourceCreators.set(parent.creator());
+                int cell = rounds.cellOf(parent);
+                if (cell != Round.NO_CELL) {
+                    forks.add(cell);
+                    consider(cell, rounds.get(sourceRound));
+                }
+            }
+        }
+        this.forkSources = forks.isEmpty()
+                ? NO_CELLS
+                : forks.stream().mapToInt(Integer::intValue).toArray();
+        if (!firstSources.isEmpty()) {
+            consider(rounds.get(sourceRound).luckiestOf(firstSources), rounds.get(sourceRound));
+        }
     }
 
     /**
@@ -37,10 +56,12 @@ final class Ancestry {
      * sources are a supermajority. The parents' names show that, so the answer is the same at every floor.
      */
     static boolean earnsItsRound(Event event, int rosterSize) {
+        List<EventRef> parents = event.parents();
         var creators = new BitSet(rosterSize);
         long round = event.round();
         int sources = 0;
-        for (EventRef parent : event.parents()) {
+        for (int i = 0; i < parents.size(); i++) {
+            EventRef parent = parents.get(i);
             if (parent.round() >= round) {
                 return false;
             }
@@ -48,50 +69,48 @@ final class Ancestry {
             sources += parent.round() == round - 1 ? 1 : 0;
         }
         return event.slot().isWitness()
-                && creators.cardinality() == event.parents().size()
+                && creators.cardinality() == parents.size()
                 && (round == 0 || sources >= Rules.supermajorityOf(rosterSize));
     }
 
     /** Null if a parent at or above the floor is not held. Those below it are left out: no election or order to come reads them. */
     static @Nullable Ancestry of(Event event, Rounds rounds) {
-        var ancestry = new Ancestry(rounds.rosterSize());
-        long sourceRound = event.round() - 1;
-        for (EventRef parent : event.parents()) {
-            if (parent.round() == sourceRound) {
-                ancestry.sourceCreators.set(parent.creator());
-            }
-        }
-        if (sourceRound < rounds.floor()) {
-            return ancestry;
-        }
-        Round below = rounds.find(sourceRound);
-        if (below == null) {
-            return null;
-        }
-        var forks = new ArrayList<Integer>(0);
-        var older = new ArrayList<EventRef>(0);
-        for (EventRef parent : event.parents()) {
-            if (parent.round() == sourceRound) {
-                int cell = below.cellOf(parent);
-                if (cell == Round.NO_CELL) {
-                    return null;
-                } else if (cell == parent.creator()) {
-                    ancestry.firstSources.set(cell);
-                } else {
-                    forks.add(cell);
-                }
-                ancestry.consider(cell, below);
-            } else if (rounds.holds(parent)) {
-                older.add(parent);
+        var others = new ArrayList<EventRef>(0);
+        List<HeldParents.Firsts> firsts = firstsAmong(event.parents(), rounds, others);
+        var forks = new ArrayList<EventRef>(0);
+        for (EventRef parent : others) {
+            if (rounds.holds(parent)) {
+                forks.add(parent);
             } else if (parent.round() >= rounds.floor()) {
                 return null;
             }
         }
-        ancestry.olderParents = List.copyOf(older);
-        if (!forks.isEmpty()) {
-            ancestry.forkSources = forks.stream().mapToInt(Integer::intValue).toArray();
+        return new Ancestry(event.round() - 1, new HeldParents(firsts, List.copyOf(forks)), others, rounds);
+    }
+
+    /** Those that are held as the first in their slots, as nearly all are. The rest are added to {@code others}. */
+    private static List<HeldParents.Firsts> firstsAmong(List<EventRef> parents, Rounds rounds, List<EventRef> others) {
+        long floor = rounds.floor();
+        var byRound = new BitSet[(int) (rounds.end() - floor)];
+        for (int i = 0; i < parents.size(); i++) {
+            EventRef parent = parents.get(i);
+            if (rounds.find(parent.round()) instanceof Round held && parent.equals(held.firstRef(parent.creator()))) {
+                int index = (int) (parent.round() - floor);
+                if (byRound[index] == null) {
+                    byRound[index] = new BitSet(rounds.rosterSize());
+                }
+                byRound[index].set(parent.creator());
+            } else {
+                others.add(parent);
+            }
         }
-        return ancestry;
+        var firsts = new ArrayList<HeldParents.Firsts>();
+        for (int index = byRound.length - 1; index >= 0; index--) {
+            if (byRound[index] != null) {
+                firsts.add(new HeldParents.Firsts(floor + index, byRound[index]));
+            }
+        }
+        return List.copyOf(firsts);
     }
 
     private void consider(int source, Round below) {
@@ -118,33 +137,17 @@ final class Ancestry {
         return sourceCreators;
     }
 
-    int[] sources() {
-        int[] cells = Arrays.copyOf(forkSources, forkSources.length + firstSources.cardinality());
-        long[] words = firstSources.toLongArray();
-        for (int word = 0, next = forkSources.length; word < words.length; word++) {
-            for (long bits = words[word]; bits != 0; bits &= bits - 1) {
-                cells[next++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-            }
+    /** Their cells, in a set that is the caller's. */
+    BitSet sources() {
+        var cells = (BitSet) firstSources.clone();
+        for (int cell : forkSources) {
+            cells.set(cell);
         }
         return cells;
     }
 
-    HeldParents named(IntFunction<EventRef> sourceAt) {
-        List<EventRef> forks = forkSources.length == 0
-                ? List.of()
-                : Arrays.stream(forkSources).mapToObj(sourceAt).toList();
-        return new HeldParents(firstSources, forks, olderParents);
-    }
-
-    void addSourcesTo(BitSet cells) {
-        cells.or(firstSources);
-        for (int cell : forkSources) {
-            cells.set(cell);
-        }
-    }
-
-    /** Those that came too late to be sources. They cast no vote here, and are named only to be ordered. */
-    List<EventRef> olderParents() {
-        return olderParents;
+    /** With those that came too late to be sources. They cast no vote here, and are named only to be ordered. */
+    HeldParents parents() {
+        return parents;
     }
 }

@@ -1,7 +1,6 @@
 package coop.tidewater.hashgraph;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -84,7 +83,7 @@ final class Election {
 
     /** The second round of a draw. A ticket that more than a third drew in the first reaches every voter in this one. */
     private int sourceThatDrewLowest(Vertex voter) {
-        return Arrays.stream(voter.ancestry().sources())
+        return voter.ancestry().sources().stream()
                 .mapToObj(rounds.get(voter.event().round() - 1)::at)
                 .min(Comparator.comparingLong(
                                 (Vertex source) -> source.ancestry().drawnLot())

@@ -1,6 +1,5 @@
 package coop.tidewater.hashgraph;
 
-import java.util.Arrays;
 import java.util.BitSet;
 
 /** What an event votes for in the election of its sources' round. Any rule is safe that reads only the voter's ancestors in that round. */
@@ -23,17 +22,13 @@ public enum FirstVote {
             Ancestry ancestry = voter.ancestry();
             BitSet creators = ancestry.sourceCreators();
             boolean isNoSeatSpare = creators.cardinality() == supermajority
-                    && Arrays.stream(ancestry.sources())
+                    && ancestry.sources().stream()
                             .allMatch(source -> candidates
                                     .at(source)
                                     .ancestry()
                                     .sourceCreators()
                                     .equals(creators));
-            var panel = new BitSet(0);
-            if (isNoSeatSpare) {
-                ancestry.addSourcesTo(panel);
-            }
-            return new Nominee(ancestry.firstChoice(), panel);
+            return new Nominee(ancestry.firstChoice(), isNoSeatSpare ? ancestry.sources() : new BitSet(0));
         }
     };
 

@@ -5,8 +5,30 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Those parents of an event that the graph held when it came. Nearly all are in the bitmap, so a reader need not visit each.
+ * Those parents of an event that the graph held when it came. Nearly all are in a few bitmaps, so a reader need not visit each.
  *
- * @param firstSources the creators of those sources that were the first in their slots. It must not be changed
+ * @param firsts those that were the first in their slots, from the highest round down
+ * @param forks the others
  */
-public record HeldParents(BitSet firstSources, List<EventRef> forkSources, List<EventRef> older) {}
+public record HeldParents(List<Firsts> firsts, List<EventRef> forks) {
+    /** @param creators must not be changed */
+    public record Firsts(long round, BitSet creators) {}
+
+    /** The creators of that round's firsts. They must not be changed. */
+    BitSet firstsIn(long round) {
+        for (Firsts some : firsts) {
+            if (some.round == round) {
+                return some.creators;
+            }
+        }
+        return new BitSet(0);
+    }
+
+    public int countIn(long round) {
+        int count = firstsIn(round).cardinality();
+        for (EventRef fork : forks) {
+            count += fork.round() == round ? 1 : 0;
+        }
+        return count;
+    }
+}

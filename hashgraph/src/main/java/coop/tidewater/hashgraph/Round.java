@@ -85,13 +85,25 @@ final class Round {
         return Invariant.H2.require(vertices[cell], cell);
     }
 
-    /** Sources without tickets all tie, so this is asked for each. To fetch its event would take three trips to memory. */
     int creatorAt(int cell) {
-        return cell < firstRefs.length ? cell : at(cell).event().creator();
+        return at(cell).event().creator();
     }
 
     long lotAt(int cell) {
         return lots[cell];
+    }
+
+    /** The one with the lowest lot of these first events. A tie goes to the lower creator. */
+    int luckiestOf(BitSet creators) {
+        int luckiest = creators.nextSetBit(0);
+        long[] words = creators.toLongArray();
+        for (int word = 0; word < words.length; word++) {
+            for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+                int creator = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                luckiest = lots[creator] < lots[luckiest] ? creator : luckiest;
+            }
+        }
+        return luckiest;
     }
 
     /** Those that a judge descends from. */

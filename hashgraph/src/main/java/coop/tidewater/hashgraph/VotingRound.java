@@ -2,6 +2,8 @@ package coop.tidewater.hashgraph;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.OptionalInt;
 
 /** One round's votes in one {@link Election}, and what follows from them. Voters are known by their cells, and candidates by numbers from 0. */
@@ -18,6 +20,10 @@ final class VotingRound {
     private final BitSet firmCreators = new BitSet();
 
     private int[] candidates;
+
+    /** By candidate, its voters. */
+    private final Map<Integer, BitSet> voters = new HashMap<>();
+
     private int firmCandidate = Round.NO_CELL;
 
     /** By candidate. Of the forks in a slot only the first to come is counted. */
@@ -39,6 +45,7 @@ final class VotingRound {
             candidates = Arrays.copyOf(candidates, 2 * voter);
         }
         candidates[voter] = vote.candidate;
+        voters.computeIfAbsent(vote.candidate, _ -> new BitSet()).set(voter);
         if (vote.candidate >= tallies.length) {
             tallies = Arrays.copyOf(tallies, 2 * vote.candidate);
         }
@@ -68,33 +75,27 @@ final class VotingRound {
      *
      * @param drawn the one of its sources that the tickets point to
      */
-    Vote nextVote(int[] sources, int drawn) {
+    Vote nextVote(BitSet sources, int drawn) {
         if (rules.isDraw(distance + 1)) {
             return new Vote(candidates[drawn], false);
         }
-        int leading = onlyPossibleMajority(sources);
+        int count = sources.cardinality();
+        int leading = Round.NO_CELL;
         int alike = 0;
-        for (int source : sources) {
-            alike += candidates[source] == leading ? 1 : 0;
+        // One candidate after the other, until one has the majority or none can.
+        var uncounted = (BitSet) sources.clone();
+        for (int left = count; 2 * left > count; left -= alike) {
+            leading = candidates[uncounted.nextSetBit(0)];
+            uncounted.andNot(Invariant.H2.require(voters.get(leading), leading));
+            alike = left - uncounted.cardinality();
         }
         if (alike >= supermajority) {
             // A draw follows one source, firm or not. So the round before it can bind nobody, and has no firm voters.
             return new Vote(leading, !rules.isDraw(distance + 2));
         }
-        if (Arrays.stream(sources).anyMatch(firmVoters::get)) {
+        if (sources.intersects(firmVoters)) {
             return new Vote(firmCandidate, false);
         }
-        return new Vote(2 * alike > sources.length ? leading : candidates[drawn], false);
-    }
-
-    /** Boyer and Moore's: unlike votes cancel in pairs, and a majority outlasts that. */
-    private int onlyPossibleMajority(int[] voters) {
-        int leading = Round.NO_CELL;
-        int lead = 0;
-        for (int voter : voters) {
-            leading = lead == 0 ? candidates[voter] : leading;
-            lead += candidates[voter] == leading ? 1 : -1;
-        }
-        return leading;
+        return new Vote(2 * alike > count ? leading : candidates[drawn], false);
     }
 }

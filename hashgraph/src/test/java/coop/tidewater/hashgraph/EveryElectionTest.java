@@ -9,6 +9,7 @@ import coop.tidewater.hashgraph.VotingRound.Vote;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -171,8 +172,9 @@ class EveryElectionTest {
 
         private void addVotesOn(int distance, List<Vote> heard, Set<Vote> next) {
             VotingRound round = withVotes(distance, heard);
-            int[] sources = IntStream.range(0, heard.size()).toArray();
-            for (int drawn : sources) {
+            var sources = new BitSet();
+            sources.set(0, heard.size());
+            for (int drawn = 0; drawn < heard.size(); drawn++) {
                 next.add(round.nextVote(sources, drawn));
             }
         }

@@ -3,6 +3,7 @@ package coop.tidewater.node.metrics;
 import coop.tidewater.node.api.SeatHealth;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -31,8 +32,21 @@ public final class SeatWatch {
             .reversed();
 
     private static final class Signing {
-        final Map<Integer, Long> millisBySeat = new HashMap<>();
+        static final long UNSIGNED = Long.MAX_VALUE;
+
+        /** No map, since thousands of signatures come in a second. */
+        long[] millisBySeat = {};
+
         long certifiedMillis = Long.MAX_VALUE;
+
+        void add(int seat, long millis) {
+            int known = millisBySeat.length;
+            if (seat >= known) {
+                millisBySeat = Arrays.copyOf(millisBySeat, 2 * seat + 1);
+                Arrays.fill(millisBySeat, known, millisBySeat.length, UNSIGNED);
+            }
+            millisBySeat[seat] = Math.min(millisBySeat[seat], millis);
+        }
     }
 
     private final int self;
@@ -67,7 +81,7 @@ public final class SeatWatch {
         boolean isNext = height > certifiedHeight && height - certifiedHeight <= MAX_BLOCKS;
         Signing block = isNext ? blocks.computeIfAbsent(height, _ -> new Signing()) : blocks.get(height);
         if (block != null) {
-            block.millisBySeat.putIfAbsent(seat, nowMillis.getAsLong());
+            block.add(seat, nowMillis.getAsLong());
         }
     }
 
@@ -93,15 +107,18 @@ public final class SeatWatch {
     }
 
     /** More than a third includes an honest seat, so liars cannot make others seem late by being early. */
-    private void judge(Map<Integer, Long> millisBySeat) {
-        millisBySeat.values().stream()
-                .sorted()
-                .skip((seats.size() - 1) / 3)
-                .findFirst()
-                .ifPresent(dueMillis -> {
-                    blocksInPeriod++;
-                    millisBySeat.forEach((seat, millis) -> latenessOf(seat).accept(Math.max(0, millis - dueMillis)));
-                });
+    private void judge(long[] millisBySeat) {
+        long[] sorted = millisBySeat.clone();
+        Arrays.sort(sorted);
+        int third = (seats.size() - 1) / 3;
+        if (third < sorted.length && sorted[third] != Signing.UNSIGNED) {
+            blocksInPeriod++;
+            for (int seat = 0; seat < millisBySeat.length; seat++) {
+                if (millisBySeat[seat] != Signing.UNSIGNED) {
+                    latenessOf(seat).accept(Math.max(0, millisBySeat[seat] - sorted[third]));
+                }
+            }
+        }
     }
 
     private LongSummaryStatistics latenessOf(int seat) {

@@ -39,7 +39,12 @@ final class Postings {
     }
 
     boolean hasOneForMany() {
-        return postings.stream().anyMatch(posting -> posting.peers().length > 1);
+        for (Posting posting : postings) {
+            if (posting.peers().length > 1) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void clear() {

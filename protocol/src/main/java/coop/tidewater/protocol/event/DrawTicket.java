@@ -11,8 +11,20 @@ import java.util.Optional;
  * An event's lot in the elections: its creator's BLS signature on the round. A key has exactly
  * one valid signature on a message, in one encoding, so the creator cannot choose it and nobody else can foresee it.
  */
-public record DrawTicket(BlsSignature signature) {
+public final class DrawTicket {
     private static final String DOMAIN = "commons/ticket/2";
+
+    private final BlsSignature signature;
+    private final Hash lot;
+
+    public DrawTicket(BlsSignature signature) {
+        this.signature = signature;
+        this.lot = Hash.of(signature.bytes());
+    }
+
+    public BlsSignature signature() {
+        return signature;
+    }
 
     /**
      * What is signed, with the key that also signs blocks. The epoch's identity covers every key of its roster, so liars
@@ -26,7 +38,7 @@ public record DrawTicket(BlsSignature signature) {
 
     /** The lowest wins. */
     public Hash lot() {
-        return Hash.of(signature.bytes());
+        return lot;
     }
 
     public static Optional<DrawTicket> decodeOptional(Decoder in) {
@@ -36,5 +48,20 @@ public record DrawTicket(BlsSignature signature) {
     public static void encodeOptional(Optional<DrawTicket> ticket, Encoder out) {
         out.flag(ticket.isPresent());
         ticket.ifPresent(present -> present.signature.encode(out));
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof DrawTicket ticket && signature.equals(ticket.signature);
+    }
+
+    @Override
+    public int hashCode() {
+        return signature.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return "ticket " + signature;
     }
 }

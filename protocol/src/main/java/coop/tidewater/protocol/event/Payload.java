@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What an event carries: {@link Item}s, kept as the one array of bytes in which they travel. */
 public final class Payload {
@@ -22,11 +23,39 @@ public final class Payload {
     private final int count;
     private final Hash hash;
 
+    /** Read while the bytes are in the processor's cache, which spares the replica's thread a miss for each item. Null if most are too short for one. */
+    private final long @Nullable [] tags;
+
+    /** A bit for each item's first byte, by its lowest six bits. */
+    private final long kinds;
+
     Payload(byte[] bytes, int count) {
         this.store = () -> bytes;
         this.sizeBytes = bytes.length;
         this.count = count;
         this.hash = treeOver(bytes).root();
+        this.tags = count <= bytes.length / Signature.BYTES ? tagsIn(bytes, count) : null;
+        this.kinds = kindsIn(bytes);
+    }
+
+    private static long[] tagsIn(byte[] bytes, int count) {
+        var tags = new long[count];
+        var in = new Decoder(bytes);
+        for (int i = 0; i < count; i++) {
+            int length = in.varint(bytes.length);
+            tags[i] = Item.tagOf(bytes, in.skip(length), length);
+        }
+        return tags;
+    }
+
+    private static long kindsIn(byte[] bytes) {
+        long kinds = 0;
+        for (var in = new Decoder(bytes); in.remaining() > 0; ) {
+            int length = in.varint(bytes.length);
+            kinds |= length > 0 ? 1L << in.peek(0) : 0;
+            in.skip(length);
+        }
+        return kinds;
     }
 
     /** Lets go of its bytes. Whenever they are needed, they are read back from where the function has put them, and checked. */
@@ -54,8 +83,10 @@ public final class Payload {
             int length = isSound ? in.varint(bytes.length) : in.remaining();
             int offset = in.skip(length);
             Optional<Item> post = isSound ? PostItem.bare(bytes, offset, length) : Optional.empty();
-            leaves.add(post.map(Excerpt::leafOfPost)
-                    .orElseGet(() -> Merkle.leafHash(bytes, start, offset + length - start)));
+            leaves.add(
+                    post.isPresent()
+                            ? Excerpt.leafOfPost(post.get())
+                            : Merkle.leafHash(bytes, start, offset + length - start));
             isSound = length >= Signature.BYTES;
         }
         return MerkleTree.of(leaves);
@@ -102,20 +133,16 @@ public final class Payload {
         return items;
     }
 
-    /** Each item's {@link Item#tag()}. */
+    /** Each item's {@link Item#tag()}. Not a copy: never change it. */
     public long[] tags() {
-        byte[] bytes = store.get();
-        var tags = new long[count];
-        var in = new Decoder(bytes);
-        for (int i = 0; i < count; i++) {
-            int length = in.varint(Item.MAX_BYTES);
-            tags[i] = Item.tagOf(bytes, in.skip(length), length);
-        }
-        return tags;
+        return tags == null ? tagsIn(store.get(), count) : tags;
     }
 
     /** How many of its items begin with this byte. */
     public int countOfKind(int kind) {
+        if ((kinds & (1L << kind)) == 0) {
+            return 0;
+        }
         int found = 0;
         for (var in = new Decoder(store.get()); in.remaining() > 0; ) {
             int length = in.varint(Item.MAX_BYTES);

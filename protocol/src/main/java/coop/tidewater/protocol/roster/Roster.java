@@ -98,7 +98,8 @@ public final class Roster {
 
     /** The creator number of the node with this id, or -1 if it has no seat. */
     public int creatorOf(int id) {
-        return Math.max(-1, Arrays.binarySearch(ids, id));
+        // Until a seat has left, the two are the same.
+        return id >= 0 && id < ids.length && ids[id] == id ? id : Math.max(-1, Arrays.binarySearch(ids, id));
     }
 
     public Hash hash() {

@@ -116,8 +116,7 @@ final class Backing {
     }
 
     void admitted(Event event, HeldParents parents) {
-        int sources =
-                parents.firstSources().cardinality() + parents.forkSources().size();
+        int sources = parents.countIn(event.round() - 1);
         long bytes = EventLimits.chargedBytes(
                 roster.size(), event.payload(), event.parents().size() - sources);
         var entry = new Entry(event, parents, bytes);
@@ -144,21 +143,11 @@ final class Backing {
 
     /** Forks are not counted for. They are confirmed with their descendants. */
     private void countAsAChild(Entry child) {
-        if (child.ref.round() > floor) {
-            Row row = rowOf(child.ref.round() - 1);
-            addAChild(row, (BitSet) child.parents.firstSources().clone(), child);
-        }
-        List<EventRef> older = child.parents.older();
-        for (long round = child.ref.round() - 2, left = older.size(); left > 0; round--) {
-            Row row = rowOf(round);
-            var news = new BitSet(roster.size());
-            for (EventRef parent : older) {
-                if (parent.round() == round) {
-                    left--;
-                    news.set(parent.creator(), row.forks.isEmpty() || !row.forks.containsKey(parent));
-                }
+        for (HeldParents.Firsts some : child.parents.firsts()) {
+            Row row = rowOf(some.round());
+            if (some.creators().intersects(row.unconfirmed)) {
+                addAChild(row, (BitSet) some.creators().clone(), child);
             }
-            addAChild(row, news, child);
         }
     }
 
@@ -173,9 +162,6 @@ final class Backing {
     /** @param news the creators of the child's parents in that row. The set is used up */
     private void addAChild(Row row, BitSet news, Entry child) {
         news.and(row.unconfirmed);
-        if (news.isEmpty()) {
-            return;
-        }
         BitSet named = row.named[child.ref.creator()];
         news.andNot(named);
         long[] words = news.toLongArray();
@@ -193,21 +179,19 @@ final class Backing {
 
     /** Gives the held parents, but may pass over the first of a slot unless it is among these. */
     private void forParentsOf(Entry child, Function<Row, BitSet> among, Consumer<Entry> visitor) {
-        if (child.ref.round() > floor) {
-            Row row = rowOf(child.ref.round() - 1);
-            if (child.parents.firstSources().intersects(among.apply(row))) {
-                var creators = (BitSet) child.parents.firstSources().clone();
+        for (HeldParents.Firsts some : child.parents.firsts()) {
+            Row row = some.round() < floor ? null : rowOf(some.round());
+            if (row != null && some.creators().intersects(among.apply(row))) {
+                var creators = (BitSet) some.creators().clone();
                 creators.and(among.apply(row));
                 for (int creator = creators.nextSetBit(0); creator >= 0; creator = creators.nextSetBit(creator + 1)) {
                     visitor.accept(Objects.requireNonNull(row.firsts[creator]));
                 }
             }
-            child.parents.forkSources().forEach(fork -> visitor.accept(Objects.requireNonNull(row.forks.get(fork))));
         }
-        for (EventRef older : child.parents.older()) {
-            Row row = older.round() < floor ? null : rowOf(older.round());
-            if (row != null && (among.apply(row).get(older.creator()) || !row.forks.isEmpty())) {
-                visitor.accept(Objects.requireNonNull(find(older)));
+        for (EventRef fork : child.parents.forks()) {
+            if (fork.round() >= floor) {
+                visitor.accept(Objects.requireNonNull(find(fork)));
             }
         }
     }

@@ -32,7 +32,7 @@ final class BufferedEvents {
     /** Forkers can put thousands in one slot. */
     private final Map<EventRef, BufferedEvent> byName = new HashMap<>();
 
-    private final Map<Integer, Long> bytesBySender = new HashMap<>();
+    private final SenderSums bytesBySender = new SenderSums();
     private final Map<Integer, NavigableSet<BufferedEvent>> byPayer = new HashMap<>();
     private final int[] countByCreator;
     private final long roomBytes;
@@ -44,7 +44,7 @@ final class BufferedEvents {
     }
 
     private boolean hasRoomFor(int sender) {
-        return sender == BufferedEvent.FROM_LOG || bytesBySender.getOrDefault(sender, 0L) < roomBytes;
+        return sender == BufferedEvent.FROM_LOG || bytesBySender.of(sender) < roomBytes;
     }
 
     boolean canMakeRoomFor(int sender, long round) {
@@ -91,12 +91,12 @@ final class BufferedEvents {
     }
 
     private void charge(BufferedEvent event) {
-        bytesBySender.merge(event.payer, event.event.heapBytes(), Long::sum);
+        bytesBySender.add(event.payer, event.event.heapBytes());
         eventsOf(event.payer).add(event);
     }
 
     private void refund(BufferedEvent event) {
-        bytesBySender.merge(event.payer, -event.event.heapBytes(), Long::sum);
+        bytesBySender.add(event.payer, -event.event.heapBytes());
         eventsOf(event.payer).remove(event);
     }
 

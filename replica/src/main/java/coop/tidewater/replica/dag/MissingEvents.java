@@ -72,7 +72,7 @@ final class MissingEvents {
     /** Those with holders that were not yet passed on to what they wait for. */
     private final SequencedSet<MissingEvent> withNews = new LinkedHashSet<>();
 
-    private final Map<Integer, Integer> countByOpener = new HashMap<>();
+    private final SenderSums countByOpener = new SenderSums();
     private final SortedMap<Integer, List<EventRequest>> unsent = new TreeMap<>();
 
     /** The forks that are not pulled, since they would be refused. */
@@ -174,7 +174,7 @@ final class MissingEvents {
     }
 
     boolean hasRoomFor(int peer) {
-        return peer == BufferedEvent.FROM_LOG || countByOpener.getOrDefault(peer, 0) < MISSING_EVENTS / roster.size();
+        return peer == BufferedEvent.FROM_LOG || countByOpener.of(peer) < MISSING_EVENTS / roster.size();
     }
 
     private MissingEvent open(EventRequest request, int holder, long delayMillis) {
@@ -191,7 +191,7 @@ final class MissingEvents {
                 bySlot.set(request.packedSlot(), missing);
             }
             rota.add(missing);
-            countByOpener.merge(holder, 1, Integer::sum);
+            countByOpener.add(holder, 1);
         }
         if ((isNew || request.isExact()) && copyOf(missing) == null) {
             pull(missing, delayMillis);
@@ -332,7 +332,7 @@ final class MissingEvents {
         withNews.remove(missing);
         barred.remove(missing);
         missing.isOpen = false;
-        countByOpener.merge(missing.opener, -1, Integer::sum);
+        countByOpener.add(missing.opener, -1);
         fetcher.cancel(missing.request);
         for (BufferedEvent dependent : missing.dependents) {
             if (--dependent.missing == 0 && dependent.isWaiting) {

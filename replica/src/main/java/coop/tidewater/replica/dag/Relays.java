@@ -61,9 +61,10 @@ final class Relays {
 
     Set<Integer> listenersOf(int creator) {
         Map<Integer, Long> listeners = leases.get(creator);
-        if (!listeners.isEmpty()) {
-            listeners.values().removeIf(untilMillis -> untilMillis < clock.nowMillis());
+        if (listeners.isEmpty()) {
+            return Set.of();
         }
+        listeners.values().removeIf(untilMillis -> untilMillis < clock.nowMillis());
         return listeners.keySet();
     }
 }

@@ -177,7 +177,11 @@ public final class Forwarder {
     }
 
     void flush() {
-        drafting.stream().filter(to -> to.draftBytes > 0).forEach(this::send);
+        for (Forwardee to : drafting) {
+            if (to.draftBytes > 0) {
+                send(to);
+            }
+        }
         drafting.clear();
     }
 
@@ -265,8 +269,11 @@ public final class Forwarder {
     }
 
     private boolean haveMostCarriedSince(long millis, Mempool.View view) {
-        return forwardees.stream().filter(other -> other.carriedMillis > millis).count()
-                > view.roster().size() / 2;
+        int count = 0;
+        for (Forwardee other : forwardees) {
+            count += other.carriedMillis > millis ? 1 : 0;
+        }
+        return count > view.roster().size() / 2;
     }
 
     private boolean hasShownUp(Batch batch) {

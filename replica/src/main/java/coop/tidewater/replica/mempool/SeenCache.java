@@ -28,6 +28,7 @@ final class SeenCache {
         while (notedItems > marks.length / 4 && marks.length < MAX_PLACES) {
             grow();
         }
+        prefetch(payload.tags());
         for (long tag : payload.tags()) {
             repeated += contain(tag) ? 1 : 0;
             int row = rowOf(tag);
@@ -35,6 +36,17 @@ final class SeenCache {
             marks[row] = markOf(tag);
         }
         return repeated;
+    }
+
+    /** In a loop that does nothing else, the cache misses overlap. A row may lie across two lines. */
+    private void prefetch(long[] tags) {
+        int any = 0;
+        for (long tag : tags) {
+            any |= marks[rowOf(tag)] | marks[rowOf(tag) + PLACES_PER_ROW - 1];
+        }
+        if (any == Integer.MIN_VALUE) {
+            Thread.onSpinWait(); // So that the compiler cannot drop the reads.
+        }
     }
 
     /** Each row is now reached by one more bit of the tag, so it is needed in both halves. */

@@ -52,6 +52,9 @@ public final class Peers {
     private final int self;
     private long lastHonestHeight = -1;
 
+    /** False once a claim, or whose claims count, may have changed. */
+    private boolean isHonestHeightChecked;
+
     public Peers(Roster roster, int self, Reputation reputation, SendQueue sendQueue, RandomGenerator random) {
         this.reputation = reputation;
         this.sendQueue = sendQueue;
@@ -80,6 +83,7 @@ public final class Peers {
     }
 
     public void enter(Roster next) {
+        isHonestHeightChecked = false;
         roster = next;
         counted = counted.epoch() > next.epoch() ? counted : next;
         unseated.addAll(seated);
@@ -111,6 +115,7 @@ public final class Peers {
         } else if (!peer.isConnected) {
             unseated.add(peer);
         }
+        isHonestHeightChecked = false;
         peer.isConnected = true;
         peer.key = key;
     }
@@ -119,7 +124,8 @@ public final class Peers {
         Peer peer = get(id);
         peer.isConnected = false;
         peer.signedHeight = -1;
-        peer.height = -1;
+        setHeight(peer, -1);
+        isHonestHeightChecked = false;
         peer.hasNamedItsEpoch = false;
         peer.isForeign = false;
         peer.witness = Message.Witness.NO;
@@ -155,6 +161,7 @@ public final class Peers {
 
     /** From now on it counts the seats of the newest of these rosters that it is in touch with. Seats of two are never counted together. */
     public void countAmong(List<Roster> provedLater) {
+        isHonestHeightChecked = false;
         counted = provedLater.reversed().stream()
                 .filter(later -> seatedIn(later).size() + 1 >= later.supermajority())
                 .findFirst()
@@ -213,7 +220,7 @@ public final class Peers {
     public void compare(Peer peer, Lineage own) {
         peer.isForeign = peer.epoch() <= own.id().number() && !own.contains(peer.epoch);
         if (peer.isForeign) {
-            peer.height = -1;
+            setHeight(peer, -1);
             peer.witness = Message.Witness.NO;
         }
     }
@@ -221,6 +228,12 @@ public final class Peers {
     /** Those that have named an epoch on their present links. */
     public List<Peer> heardFrom() {
         return connected().filter(peer -> peer.hasNamedItsEpoch).toList();
+    }
+
+    /** How many connected peers have last named another epoch, or none. */
+    public int countOutside(EpochId epoch) {
+        Predicate<Peer> isOutside = peer -> !peer.epoch.equals(epoch);
+        return count(seated, isOutside) + count(unseated, isOutside);
     }
 
     /** How many holders of that roster's keys say that they are in each epoch. */
@@ -258,19 +271,33 @@ public final class Peers {
             case UNLESS_FAR_BEHIND -> isNear;
             case NO -> false;
         };
-        get(id).height = certifiedHeight;
+        setHeight(get(id), certifiedHeight);
+    }
+
+    private void setHeight(Peer peer, long height) {
+        isHonestHeightChecked &= Long.compare(height, lastHonestHeight) == Long.compare(peer.height, lastHonestHeight);
+        peer.height = height;
     }
 
     /** A height that more peers claim than can be lying, or -1 if too few have spoken. */
     public long honestHeight() {
-        List<Peer> all = counted();
         // It is asked hundreds of times for each time that it changes.
-        if (count(all, peer -> peer.height >= lastHonestHeight) <= tolerated()
-                || count(all, peer -> peer.height > lastHonestHeight) > tolerated()) {
-            long[] heights = sorted(all, Peer::height);
+        if (!isHonestHeightChecked && !isHonestHeight(lastHonestHeight)) {
+            long[] heights = sorted(counted(), Peer::height);
             lastHonestHeight = heights.length > tolerated() ? heights[heights.length - 1 - tolerated()] : -1;
         }
+        isHonestHeightChecked = true;
         return lastHonestHeight;
+    }
+
+    private boolean isHonestHeight(long height) {
+        int reached = 0;
+        int passed = 0;
+        for (Peer peer : counted()) {
+            reached += peer.height >= height ? 1 : 0;
+            passed += peer.height > height ? 1 : 0;
+        }
+        return reached > tolerated() && passed <= tolerated();
     }
 
     /**

@@ -235,8 +235,11 @@ public final class Downloader {
 
     /** Returns when to call again. */
     public long tick() {
-        long roomMillis = isHeldBack ? clock.nowMillis() + BURST_MILLIS : Long.MAX_VALUE;
+        long dueMillis = isHeldBack ? clock.nowMillis() + BURST_MILLIS : Long.MAX_VALUE;
         isHeldBack = false;
-        return lines.stream().mapToLong(line -> line.fetcher.tick()).reduce(roomMillis, Math::min);
+        for (Line line : lines) {
+            dueMillis = Math.min(dueMillis, line.fetcher.tick());
+        }
+        return dueMillis;
     }
 }

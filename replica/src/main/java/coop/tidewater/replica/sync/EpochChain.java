@@ -69,6 +69,9 @@ final class EpochChain {
 
     private Optional<EpochId> unprovedEpochOfAnHonestPeer() {
         Roster newest = proved().newest().roster();
+        if (peers.countOutside(proved.id()) <= newest.tolerated()) {
+            return Optional.empty();
+        }
         return peers.epochsNamedBy(newest).entrySet().stream()
                 .filter(named -> named.getValue() > newest.tolerated() && !proved.contains(named.getKey()))
                 .max(Map.Entry.comparingByValue())

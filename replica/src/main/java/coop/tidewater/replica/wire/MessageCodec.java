@@ -13,14 +13,12 @@ import coop.tidewater.protocol.event.ForkProof;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.event.SignedHeader;
-import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
 
@@ -269,7 +267,7 @@ final class MessageCodec {
     }
 
     private static void encodeTips(long[] tips, Encoder out) {
-        long topRound = Arrays.stream(tips).map(Slot::roundOf).max().orElse(0);
+        long topRound = Math.max(0, SlotCodec.highestRoundBelow(Long.MAX_VALUE, tips));
         SlotCodec.encode(tips, topRound, out.varint(topRound));
     }
 }

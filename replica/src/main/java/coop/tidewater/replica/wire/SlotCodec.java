@@ -9,7 +9,6 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.TreeMap;
 
 /**
  * Encodes a set of slots, none above a given round, as the creators of each round: a bit for each seat, or a short list if they are
@@ -21,19 +20,38 @@ final class SlotCodec {
     private SlotCodec() {}
 
     static void encode(long[] slots, long topRound, Encoder out) {
-        var byRound = new TreeMap<Long, BitSet>();
-        var layer = new Layer(-1, new BitSet(0));
+        var layers = new ArrayList<Layer>();
+        for (long round = highestRoundBelow(Long.MAX_VALUE, slots);
+                round >= 0;
+                round = highestRoundBelow(round, slots)) {
+            layers.add(new Layer(round, creatorsIn(round, slots)));
+        }
+        out.varint(layers.size());
+        long above = topRound + 1;
+        for (Layer layer : layers) {
+            encodeCreators(layer.creators, out.varint(above - 1 - layer.round));
+            above = layer.round;
+        }
+    }
+
+    /** -1 if there is none. */
+    static long highestRoundBelow(long limit, long[] slots) {
+        long highest = -1;
         for (long slot : slots) {
             long round = Slot.roundOf(slot);
-            layer = round == layer.round ? layer : new Layer(round, byRound.computeIfAbsent(round, _ -> new BitSet()));
-            layer.creators.set(Slot.creatorOf(slot));
+            // Rounds alternate at random, so a branch here could not be predicted.
+            highest = Math.max(highest, round | ((limit - 1 - round) >> (Long.SIZE - 1)));
         }
-        out.varint(byRound.size());
-        long above = topRound + 1;
-        for (var next : byRound.reversed().entrySet()) {
-            encodeCreators(next.getValue(), out.varint(above - 1 - next.getKey()));
-            above = next.getKey();
+        return highest;
+    }
+
+    private static BitSet creatorsIn(long round, long[] slots) {
+        var words = new long[(Slot.MAX_CREATOR + 1) / Long.SIZE];
+        for (long slot : slots) {
+            int creator = Slot.creatorOf(slot);
+            words[creator / Long.SIZE] |= (((Slot.roundOf(slot) ^ round) - 1) >>> (Long.SIZE - 1)) << creator;
         }
+        return BitSet.valueOf(words);
     }
 
     /** A count and the gaps between the creators, or a count of none and then the bits. */
