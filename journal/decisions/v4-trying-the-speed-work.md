@@ -65,7 +65,7 @@ The signatures were at infinity, negated, doubled, of the other suite, or had ev
 | `UpgradeTest`'s later build | As strict: it now inverts slices too, and no limit or assertion changes |
 | `MirrorTest`'s texts | Stricter: texts must stay unless `--no-texts` is given, and must still go then |
 
-## Open
+## Mended since
 
 **speed-1.** Just after a pause, a node said for about a second that it was "waiting for 0 certified blocks that it missed", and then for -1. It rightly answers no reads until it has fresh news of its peers, but
-`BlockSync.waitingFor` counts by the old news. It should name the peers whenever the lag is not positive. The line is older than this work. `BlockSyncTest.afterAPause…` is expected to fail.
+`BlockSync.waitingFor` counted by the old news. It now names the peers whenever the lag is not positive. The line is older than this work. `BlockSyncTest.afterAPause…` was expected to fail.

@@ -31,7 +31,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node is 600 blocks behind. The first peer that it asks is a liar, whose every answer comes with junk that would fill the room for blocks that cannot be checked yet. */
 class BlockSyncTest {
@@ -127,7 +126,6 @@ class BlockSyncTest {
     }
 
     @Test
-    @ExpectedToFail(value = "speed-1: it counts by old news of its peers", withExceptions = AssertionError.class)
     void afterAPauseItDoesNotSayThatItWaitsForNoBlocks() {
         node.peers.seated().forEach(peer -> {
             peer.claims(node.lineage.id(), Message.Listening.YES, Message.Witness.YES);
@@ -137,7 +135,7 @@ class BlockSyncTest {
         node.pass(2 * Tuning.RECENT_LAG_MILLIS);
         sync.sweep();
 
-        assertThat(sync.waitingFor().orElseThrow()).doesNotStartWith("0 certified blocks");
+        assertThat(sync.waitingFor()).contains("fresh news from its peers");
     }
 
     private void orderFromTheLog(long round) {
