@@ -62,7 +62,7 @@ class SuddenlyNeededTest {
         assertThat(signedRounds).isNotEmpty().allMatch(round -> round >= certifiedRound);
     }
 
-    /** Its peers' last shares name a height that is out of date, and among a hundred their statuses come round only in ten seconds. */
+    /** The last shares that it gets name a height that is out of date, and among a hundred their statuses come round only in ten seconds. */
     @ParameterizedTest
     @ValueSource(doubles = {0.5, 4})
     void itsGraphDoesNotWaitForALedgerThatHasStoodStillForSoLong(double stillSeconds) {
@@ -77,10 +77,13 @@ class SuddenlyNeededTest {
                 .during(3, end, new Wiretap(nodes - 1, clock -> new Middleman() {
                     @Override
                     public void incoming(int peer, Message message, Channel replica) {
-                        boolean isHeldBack = message instanceof CompactEvent
-                                ? clock.nowMillis() < 1000 * killSecond
-                                : message instanceof Message.Slice
-                                        && clock.nowMillis() >= 1000 * (killSecond - stillSeconds);
+                        long sinceKillMillis = clock.nowMillis() - 1000 * killSecond;
+                        boolean isHeldBack = switch (message) {
+                            case CompactEvent _ -> sinceKillMillis < 0;
+                            case Message.Slice _ -> sinceKillMillis >= -1000 * stillSeconds;
+                            case Message.Share _ -> sinceKillMillis >= -200;
+                            default -> false;
+                        };
                         if (!isHeldBack) {
                             replica.pass(peer, message);
                         }
