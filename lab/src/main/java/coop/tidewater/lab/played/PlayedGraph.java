@@ -13,7 +13,6 @@ import coop.tidewater.protocol.event.KeyBook;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.replica.dag.EventServer;
 import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
@@ -213,7 +212,7 @@ final class PlayedGraph {
             case ANY -> node.send(CompactEvent.bare(event));
             case EXACTLY -> node.send(CompactEvent.whole(event));
             case PARENTS -> node.send(Message.Parents.of(event));
-            case BEFORE -> EventServer.chainBefore(event, graph).forEach(link -> node.send(CompactEvent.bare(link)));
+            case BEFORE -> EventRequest.chainBefore(event, graph).forEach(link -> node.send(CompactEvent.bare(link)));
             case AFTER, OTHER_THAN -> {}
         }
     }

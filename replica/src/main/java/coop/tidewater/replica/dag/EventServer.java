@@ -1,6 +1,5 @@
 package coop.tidewater.replica.dag;
 
-import static coop.tidewater.replica.Tuning.CHAIN_EVENTS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
@@ -129,25 +128,11 @@ public final class EventServer {
     }
 
     private void serveChainBefore(int peer, @Nullable Event newest) {
-        for (Event event : chainBefore(newest, graph)) {
+        for (Event event : EventRequest.chainBefore(newest, graph)) {
             if (!passOn(peer, event)) {
                 return;
             }
         }
-    }
-
-    /** What a request for the events before this one is answered with, in that order. */
-    public static List<Event> chainBefore(@Nullable Event newest, Hashgraph graph) {
-        var chain = new ArrayList<Event>();
-        for (Event event = newest;
-                chain.size() < CHAIN_EVENTS && event != null && !event.parents().isEmpty(); ) {
-            EventRef before = event.parents().getFirst();
-            event = before.creator() == event.creator() ? graph.find(before) : null;
-            if (event != null) {
-                chain.add(event);
-            }
-        }
-        return chain;
     }
 
     private boolean send(int peer, Event event, Kind asked) {

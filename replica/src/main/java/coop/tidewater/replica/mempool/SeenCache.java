@@ -21,6 +21,9 @@ final class SeenCache {
     private int[] marks = new int[1 << 10];
     private long notedItems;
 
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+    private int prefetched;
+
     /** Returns how many of its items were there already. */
     int note(Payload payload) {
         int repeated = 0;
@@ -44,9 +47,7 @@ final class SeenCache {
         for (long tag : tags) {
             any |= marks[rowOf(tag)] | marks[rowOf(tag) + PLACES_PER_ROW - 1];
         }
-        if (any == Integer.MIN_VALUE) {
-            Thread.onSpinWait(); // So that the compiler cannot drop the reads.
-        }
+        prefetched = any;
     }
 
     /** Each row is now reached by one more bit of the tag, so it is needed in both halves. */

@@ -1,10 +1,17 @@
 package coop.tidewater.replica.wire;
 
+import static coop.tidewater.replica.Tuning.CHAIN_EVENTS;
+
+import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An event that a node asks a peer for. */
 public record EventRequest(Kind kind, long packedSlot, Hash hash) {
@@ -45,6 +52,20 @@ public record EventRequest(Kind kind, long packedSlot, Hash hash) {
 
     public static EventRequest before(EventRef ref) {
         return new EventRequest(Kind.BEFORE, ref.packedSlot(), ref.hash());
+    }
+
+    /** What a request for the events before this one is answered with, in that order. */
+    public static List<Event> chainBefore(@Nullable Event newest, Hashgraph graph) {
+        var chain = new ArrayList<Event>();
+        for (Event event = newest;
+                chain.size() < CHAIN_EVENTS && event != null && !event.parents().isEmpty(); ) {
+            EventRef before = event.parents().getFirst();
+            event = before.creator() == event.creator() ? graph.find(before) : null;
+            if (event != null) {
+                chain.add(event);
+            }
+        }
+        return chain;
     }
 
     public boolean isExact() {
