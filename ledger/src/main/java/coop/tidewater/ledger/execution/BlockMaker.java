@@ -263,9 +263,7 @@ public final class BlockMaker {
                 body.entries().stream().map(BlockBody.Entry::action).toList();
         boolean isRestart =
                 header.endsEpoch() && body.ruling().filter(Ruling::namesNobody).isPresent();
-        try (var _ = ReplayPrefetch.begin(actions, state)) {
-            return extend(header.timeMillis(), header.eventsHash(), body.evidence(), actions, body.holds(), isRestart).link;
-        }
+        return extend(header.timeMillis(), header.eventsHash(), body.evidence(), actions, body.holds(), isRestart).link;
     }
 
     /** What has no effect is left out of the body, so running the body alone gives the same block again. */

@@ -75,17 +75,13 @@ public record RoundActions(List<Action> all, BitSet deferred) {
         if (state.pages().areAllInMemory()) {
             return Optional.empty();
         }
-        Touches touches = certifiedTouches(state);
-        Collection<List<Touches.Touch>> wanted =
-                byOwner(toPrefetch(event, touches, action -> state.standing(action, histories)).stream());
-        return wanted.isEmpty() ? Optional.empty() : Optional.of(() -> wanted.forEach(state.certifiedTrees()::fetch));
-    }
-
-    static Touches certifiedTouches(State state) {
-        return new Touches(
+        var touches = new Touches(
                 state::certifiedAccount,
                 state::certifiedSpace,
                 state.anchor().header().timeMillis());
+        Collection<List<Touches.Touch>> wanted =
+                byOwner(toPrefetch(event, touches, action -> state.standing(action, histories)).stream());
+        return wanted.isEmpty() ? Optional.empty() : Optional.of(() -> wanted.forEach(state.certifiedTrees()::fetch));
     }
 
     /** It stops at a quarter of a block's ration, since nothing has rationed a liar's event yet. */
@@ -115,7 +111,7 @@ public record RoundActions(List<Action> all, BitSet deferred) {
                 standings.apply(action) == Standing.OPEN && numbers.add(List.of(action.signer(), action.number()));
     }
 
-    static Collection<List<Touches.Touch>> byOwner(Stream<Touches.Touch> touches) {
+    private static Collection<List<Touches.Touch>> byOwner(Stream<Touches.Touch> touches) {
         return touches.collect(Collectors.groupingBy(Touches.Touch::owner)).values();
     }
 }
