@@ -82,6 +82,7 @@ An id such as `clients-3` names the search that found the bug. Searches of diffe
 - [door-31](door-31-a-closed-proof-before-catching-up.md) A node that was catching up gave a proof from its old state
 - [The door did not notice that a client had hung up](bug-hang-up-unnoticed.md)
 - [k-42](bug-k-42-retries-keep-starved-nodes-down.md) Retries kept starved nodes down long after the load had fallen
+- [A busy member behind a payroll](bug-v4-a-busy-member-behind-a-payroll.md) A payroll's first transfers stood in the line of busy members
 - [k-53](bug-k-53-a-receipt-for-each-copy.md) Goodput falls in an overload
 - [k-63](bug-k-63-a-storm-of-handshakes.md) A stall starts a storm of TLS handshakes that lasts as long as the load
 - [k-83](bug-k-83-actions-carried-for-nothing.md) A member had each node carry 5 MiB an hour for nothing

@@ -159,7 +159,13 @@ export class WaitingRoom<T> {
       if (!mayBulkGo && line.isEmpty) return undefined;
       this.#turn = (this.#turn + 1) % 3;
       const bulk = backlog.isEmpty || (this.#turn === 1 && !busy.isEmpty) ? busy : backlog;
-      const place = (!mayBulkGo || (this.#turn === 0 && !line.isEmpty) ? line : bulk).remove();
+      const from = !mayBulkGo || (this.#turn === 0 && !line.isEmpty) ? line : bulk;
+      const place = from.remove();
+      if (from === busy && place.load.open >= BACKLOG_FROM) {
+        backlog.add(place.account, place);
+        this.#turn = 0;
+        continue;
+      }
       if (place.isBulk) place.load.waitingInBulk--;
       if (place.state !== "over" && (place.isBulk || !this.#waitsAgain(place))) return place;
     }

@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { FailoverPolicy, LEAST_PATIENCE_MILLIS } from "../src/policy.ts";
 import { SendWindow } from "../src/send-window.ts";
+import { type Place, WaitingRoom } from "../src/waiting-room.ts";
 
 const FAULT_MILLIS = 1_000;
 const TREASURY = 0n;
@@ -68,4 +69,29 @@ test("the window does as the Java library's does", () => {
     const [scenario = "", outcome] = line.split(" -> ");
     if (outcome) assert.equal(play(scenario), outcome, line);
   }
+});
+
+test("a busy member is not one among hundreds of treasuries whose transfers came one by one", () => {
+  const room = new WaitingRoom<string>(true);
+  const underWay: Place<string>[] = [];
+  function admit(): void {
+    for (let place = room.next(); place; place = room.next()) {
+      room.sent(place);
+      underWay.push(place);
+    }
+  }
+  for (let transfer = 0; transfer < 100; transfer++) {
+    for (let treasury = 1n; treasury <= 300n; treasury++) room.enter(treasury, "treasury");
+    admit();
+  }
+  const latest = underWay.slice(-100);
+  for (let payment = 0; payment < 20; payment++) room.enter(0n, "member");
+  admit();
+
+  for (const receipted of latest) {
+    room.leave(receipted);
+    admit();
+  }
+
+  assert.equal(underWay.filter(({ request }) => request === "member").length, 20);
 });

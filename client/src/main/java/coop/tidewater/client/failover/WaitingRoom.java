@@ -79,6 +79,12 @@ final class WaitingRoom<T> {
             FairLine<Place<T>> from =
                     !mayBulkGo || (turn == 0 && !line.isEmpty()) ? line : isBusyLine ? busyLine : backlogLine;
             Place<T> place = from.remove();
+            if (from.equals(busyLine) && place.load.open >= BACKLOG_FROM) {
+                // A treasury's first transfers looked like a busy member's. That line keeps its turn.
+                backlogLine.add(place.account, place);
+                turn = 0;
+                continue;
+            }
             place.load.waitingInBulk -= place.isBulk ? 1 : 0;
             if (!place.isOver && (place.isBulk || !waitsAgain(place))) {
                 return Optional.of(place);

@@ -115,12 +115,10 @@ class SendWindowTest {
         assertThat(line.isEmpty()).isTrue();
     }
 
-    @Test
-    void aBusyMemberIsNotOneAmongHundredsOfTreasuries() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBusyMemberIsNotOneAmongHundredsOfTreasuries(boolean comeOneByOne) {
         var room = new WaitingRoom<Long>(true);
-        for (int transfer = 0; transfer < 100; transfer++) {
-            LongStream.range(0, 300).forEach(treasury -> room.enter(treasury, treasury));
-        }
         var underWay = new ArrayDeque<WaitingRoom.Place<Long>>();
         Runnable admit = () -> Stream.generate(room::next)
                 .takeWhile(Optional::isPresent)
@@ -129,6 +127,12 @@ class SendWindowTest {
                     room.sent(place);
                     underWay.add(place);
                 });
+        for (int transfer = 0; transfer < 100; transfer++) {
+            LongStream.range(0, 300).forEach(treasury -> room.enter(treasury, treasury));
+            if (comeOneByOne) {
+                admit.run();
+            }
+        }
         admit.run();
         List<WaitingRoom.Place<Long>> latest = List.copyOf(underWay).reversed().subList(0, 100);
         IntStream.range(0, 20).forEach(_ -> room.enter(-1, -1L));
