@@ -31,4 +31,7 @@ and the ledger checks that, so a node that shows an old account cannot make it t
 - A payment by the command under the same key, on its way just as the mirror starts, is refused as *fenced*.
 - The port needs a network of version 4.
 
+**On real processes,** by the fix's author, once: four private nodes, and twenty callers who repeated each key until it had an answer. Five times two nodes were paused and the mirror killed. Its
+whole folder was twice put back and twice replaced by an empty one. Each of the 356 keys is on the statement once. 67 got 409 at first, none got 402, and the ledger refused two lost actions as *fenced*.
+
 **What is left.** A key that was answered with 402 leaves no payment to find, so it counts as new once the store is lost.

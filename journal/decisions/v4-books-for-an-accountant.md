@@ -37,6 +37,13 @@ The client first reads its own invoices. Sending all again would also be safe, b
 **The limit.** A run's row, an older program's transfer, and one sum for several months give only a reference. The ledger knows which debt they paid, and no outcome says
 so: a row has none of its own. Their columns stay empty. The mirror fills `paid_debts` from its feed, and not for the history that it loads.
 
+Two ways to fill those columns for rows were read through later, and neither was built.
+
+| Option | Why not |
+|---|---|
+| The batch's outcome names each row's debt | Version 3's libraries could not read the receipt of a run that pays a rent, which their manual describes. They also derive each row's outcome, so its leaf cannot change |
+| Count back from what an invoice's record says is paid | The record does not say who paid, or since when it exists. An earlier, ordinary row of that name would be taken for a payment of it, and a settled month has no record after 400 days |
+
 Names come from a sheet on the reader's own machine, through the reader of registers. They follow the proved columns, so that `verify` still checks those. It also requires that further
 cells close their quotes, or one could hide the rows below it from a spreadsheet.
 
