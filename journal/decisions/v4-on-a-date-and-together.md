@@ -45,7 +45,17 @@ load stood between 80 and 150 on 32 cores. The commands had no caches. So compar
 | The page: the books of twice as many lines | 0.5 | **over 60** | 2.6 |
 
 The worst gap was an entry's read for every row of the account's own runs. Before the last column, the libraries learnt to skip a batch once one of its rows has shown where it begins.
-Other lines with a reference still take a read each, which was 6 to 8 ms here. The page's schedules and sheets of invoices were not timed, nor was HTTP by itself.
+Other lines with a reference still take a read each, which was 6 to 8 ms here.
+
+A later run added the page's sheets and HTTP. It is real, and ran once on three shared cores at a load of 120. The nodes' JSON lists invoices, and no schedules.
+
+| Seconds | 10 rows | 5,000 rows |
+|---|---|---|
+| `commons balance` | 2.0 | 2.3 |
+| The page: a schedule's review; its proposal and approval | 0.3; 2.8 | 0.5; 2.5 |
+| The page: the invoices' review; sending them | 0.3; 1.2 | 0.8; 12.5 |
+| Those invoices by the command; by TypeScript | 2.5; 0.7 | 9.1; 7.6 |
+| HTTP: one page of the invoices | 0.02 | 0.14 |
 
 **A plain transfer costs no more.** It touches no tree of a schedule. `LedgerBenchmark run FOLDER 2000 10 0` with `-Dsteady=true` and 100,000 members ran once for each build, side by side.
 The later build has other changes too.

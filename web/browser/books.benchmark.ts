@@ -89,6 +89,34 @@ for (const rows of [10, 5_000]) {
         await outbox.bill((await billingOf(dues, bills)).unsent);
       });
       expect(await dues.owedTo()).toHaveLength(2 * rows);
+
+      const pass = await network.commons("pass", String(network.urls[0]), "--as", "bob");
+      const headers = { authorization: `Bearer ${pass.trim()}` };
+      const listed = await time("HTTP: a page of the invoices", async () =>
+        (await fetch(`${network.urls[0]}/v1/accounts/1/claims`, { headers })).json(),
+      );
+      expect(listed.value.entries.length).toBeGreaterThanOrEqual(Math.min(2 * rows, 256));
+
+      const onThePage = async (fold: string, label: string, fields: Record<string, string>, button: string) => {
+        await person.unfold(fold);
+        const form = person.page.locator("form", { has: person.page.getByLabel(label) });
+        await form.getByLabel(label).setInputFiles(file);
+        for (const [name, value] of Object.entries({ "A total to share": String(total), ...fields }))
+          await form.getByLabel(name).fill(value);
+        await time(`the page: ${button}`, async () => {
+          await form.getByRole("button", { name: button }).click();
+          await expect(person.dialog).toBeVisible();
+        });
+        await time("the page: its confirmation", async () => {
+          await person.confirm();
+          await expect(person.dialog).toBeHidden({ timeout: 300_000 });
+        });
+      };
+      const later = { "The schedule's name": "Later on", "Not before": "2099-01-01" };
+      await onThePage("Schedule a sheet", "The schedule's rows", later, "Review the sheet");
+      expect((await dues.schedules.find(bob.account, "Later on"))?.isApproved).toBe(true);
+      await onThePage("Bill a sheet", "Who owes what", { "What they are called": "Gas" }, "Review the invoices");
+      expect(await dues.owedTo()).toHaveLength(3 * rows);
     } finally {
       await network.stop();
     }
