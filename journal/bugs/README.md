@@ -57,6 +57,7 @@ An id such as `clients-3` names the search that found the bug. Searches of diffe
 - [thin-1](thin-1-a-long-page-holds-up-a-connection.md) On a thin uplink, a long page of posts held up all other answers on its connection
 - [A countersigner that miscalculated once stayed halted](bug-v4-a-countersigner-stayed-halted.md)
 - [A made-up chain kept a needed node out of the graph](bug-v4-a-made-up-chain-held-a-needed-node.md)
+- [A node whose ledger lagged found honest creators costly](bug-v4-a-laggard-found-honest-creators-costly.md), and held up the rounds
 
 ## The client API, floods and overload
 

@@ -129,6 +129,11 @@ final class Beat {
         byRound.headMap(round).clear();
     }
 
+    /** Whether more than a few of its events have come. */
+    boolean hasBegun(long round) {
+        return byRound.get(round) instanceof Times known && known.count > rosterSize / SEATS_PER_SPARE;
+    }
+
     /** Empty until half of the round's events have come. */
     OptionalLong startOf(long round) {
         Times known = byRound.get(round);

@@ -1,7 +1,7 @@
 package coop.tidewater.replica.create;
 
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
-import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.MISSED_BEAT_MILLIS;
 import static coop.tidewater.replica.Tuning.TICKET_GRACE_MILLIS;
 import static coop.tidewater.replica.Tuning.TICKET_MARGIN_MILLIS;
 
@@ -19,11 +19,15 @@ record TicketTiming(long openRounds, boolean hasSpareSeats, long leewayMillis) {
         return applies() ? Math.max(0, TICKET_MARGIN_MILLIS - leewayMillis) : 0;
     }
 
-    /** An event that is later still is nobody's source, or else everybody is as late. */
-    boolean isTooLate(long afterBeatMillis) {
+    /**
+     * An event that is far behind the beat may be no later than the others. If they all kept their tickets back, a straggler's would win.
+     *
+     * @param hasRoundBegun whether more than a few of the round's events have come
+     */
+    boolean isTooLate(long afterBeatMillis, boolean hasRoundBegun) {
         return applies()
                 && afterBeatMillis > Math.max(0, leewayMillis) + TICKET_GRACE_MILLIS
-                && afterBeatMillis < LATE_MILLIS;
+                && (hasRoundBegun || afterBeatMillis < MISSED_BEAT_MILLIS);
     }
 
     /** Never in a draw. That needs every honest ticket, and an enemy that sees only packets must not be able to tell the lowest. */

@@ -150,8 +150,9 @@ public final class Uplink {
         return Math.max(share * LATEST_NODES_PART, share - lateShare());
     }
 
+    /** A node whose link lags makes events only if rounds need them. It has a backlog if its peers are no better off. */
     private double lateShare() {
-        return tempo.lateMillis() / eventMillis();
+        return link.isLagging() && !hasBacklog ? 1 : tempo.lateMillis() / eventMillis();
     }
 
     /** With no seat to spare, a round lasts until its fullest event has come. If that grew with the round, long rounds would feed themselves. */

@@ -23,6 +23,9 @@ final class WastedItems {
     /** The ledger will find the same, but by then seconds of them have come. */
     private final double[] repeated;
 
+    /** What the repeated ones are held against. A ledger that replays blocks finds nothing placed. */
+    private final double[] fresh;
+
     private long reviewedMillis;
     private double usual;
 
@@ -32,10 +35,12 @@ final class WastedItems {
         this.placed = new double[roster.size()];
         this.unplaced = new double[roster.size()];
         this.repeated = new double[roster.size()];
+        this.fresh = new double[roster.size()];
     }
 
-    void admitted(int creator, int repeatedItems) {
+    void admitted(int creator, int items, int repeatedItems) {
         repeated[creator] += repeatedItems;
+        fresh[creator] += items - repeatedItems;
     }
 
     void applied(int creator, int items, int placedItems) {
@@ -51,6 +56,7 @@ final class WastedItems {
             placed[creator] *= kept;
             unplaced[creator] *= kept;
             repeated[creator] *= kept;
+            fresh[creator] *= kept;
             sorted[creator] = isTakingPart.test(creator) ? wastedBy(creator) : Double.POSITIVE_INFINITY;
         }
         Arrays.sort(sorted);
@@ -58,7 +64,8 @@ final class WastedItems {
     }
 
     boolean isWasteful(int creator) {
-        return wastedBy(creator) > 2.0 * WASTED_ITEMS / placed.length + usual + placed[creator] / 2;
+        double allowed = 2.0 * WASTED_ITEMS / placed.length + usual;
+        return unplaced[creator] > allowed + placed[creator] / 2 || repeated[creator] > allowed + fresh[creator] / 2;
     }
 
     private double wastedBy(int creator) {

@@ -24,7 +24,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A node wakes from a stall of five rounds, and has read the first of them. */
 class PacerTest {
     private static final int SEATS = 7;
 
@@ -91,10 +90,29 @@ class PacerTest {
         assertThat(isDue()).isTrue();
     }
 
+    @Test
+    void aNodeWhoseLedgerLagsCountsAsLateOnlyWhileNoSeatIsSpare() {
+        assertThat(lateMillisAfterRounds(0, SEATS, true)).isZero();
+        assertThat(lateMillisAfterRounds(12, node.roster.supermajority(), false))
+                .isZero();
+        assertThat(lateMillisAfterRounds(24, node.roster.supermajority(), true)).isGreaterThan(tempo.roundMillis());
+    }
+
+    private double lateMillisAfterRounds(long first, int creators, boolean isCountersigning) {
+        for (long round = first; round < first + 12; round++) {
+            read(round, creators, node.nowMillis());
+            pacer.pushed(round);
+            pacer.sweep(0, isCountersigning, 0, 0);
+            node.pass(pace.eventMillis());
+        }
+        return tempo.lateMillis();
+    }
+
     private boolean isDue() {
         return pacer.nextLookMillis(true, 0) <= node.nowMillis();
     }
 
+    /** The node wakes from a stall of five rounds, and has read the first of them. */
     private void wakeAmong(int creators) {
         for (int round = 0; round < 3; round++) {
             read(round, creators, node.nowMillis());

@@ -1,5 +1,6 @@
 package coop.tidewater.replica.mempool;
 
+import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -64,6 +65,17 @@ class UplinkTest {
         assertThat(uplink.roomBytes()).isBetween(1L, usualBytes / 4);
         assertThat(uplink.hospitableBytes()).isLessThan(usualBytes / 4);
         assertThat(uplink.comfortableBytes()).isLessThan(uplink.comfortableBytesOfPeer() / 4);
+    }
+
+    @Test
+    void soDoesOneWhoseLinkLagsUnlessItsPeersHaveNoRoomEither() {
+        long usualBytes = uplink.roomBytes();
+
+        node.pass(SLOW_MILLIS);
+
+        assertThat(uplink.roomBytes()).isBetween(1L, usualBytes / 3);
+        uplink.holds(0, true);
+        assertThat(uplink.roomBytes()).isGreaterThan(usualBytes);
     }
 
     @Test

@@ -19,15 +19,22 @@ class WastedItemsTest {
 
     @Test
     void repeatsCountBeforeTheyAreApplied() {
-        items.admitted(3, 10_000);
+        items.admitted(3, 10_000, 10_000);
 
         assertThat(wastefulAt(0)).containsExactly(3);
     }
 
     @Test
     void aBusyOneIsNot() {
-        items.admitted(3, 30_000);
+        items.admitted(3, 100_000, 30_000);
         items.applied(3, 100_000, 70_000);
+
+        assertThat(wastefulAt(0)).isEmpty();
+    }
+
+    @Test
+    void evenIfThisLedgerOnlyReplaysBlocks() {
+        items.admitted(3, 100_000, 30_000);
 
         assertThat(wastefulAt(0)).isEmpty();
     }
