@@ -197,7 +197,7 @@ public final class PlayedNodes implements AutoCloseable {
         private boolean isNews(Message message) {
             return switch (message) {
                 case CompactEvent compact -> compact.ref().packedSlot() > newestRealSlot;
-                case Message.Share _, Message.Certified _, Message.Majority _, Vouch _ -> false;
+                case Message.Share _, Message.Certified _, Message.Majority _, Message.Instalment _, Vouch _ -> false;
                 default -> true;
             };
         }

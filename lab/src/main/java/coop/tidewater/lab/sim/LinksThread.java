@@ -1,5 +1,10 @@
 package coop.tidewater.lab.sim;
 
+import java.util.function.Supplier;
+import java.util.HashMap;
+import java.util.Map;
+import coop.tidewater.protocol.event.LostPartException;
+import coop.tidewater.protocol.event.PayloadParts;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.sim.cpu.EventLoop;
 import coop.tidewater.lab.sim.cpu.Processor;
@@ -33,6 +38,8 @@ final class LinksThread {
     /** What the links' thread has read in this turn. */
     private final List<Runnable> read = new ArrayList<>();
 
+    private final Map<Integer, PayloadParts> instalments = new HashMap<>();
+
     /** By peer, of the last packet. */
     private final long[] sentMillis;
 
@@ -60,43 +67,64 @@ final class LinksThread {
 
     void receive(int peer, Message message, Consumer<Message> then) {
         chargePacket(receivedMillis, peer);
-        tunnel.pass(message.wireBytes(), () -> read(message, then));
+        tunnel.pass(message.wireBytes(), () -> read(peer, message, then));
     }
 
     /** News of a link stays in order with its messages. */
-    void report(Runnable news) {
-        tunnel.pass(0, () -> pass(0, news));
+    void report(int peer, Runnable news) {
+        tunnel.pass(
+                0,
+                () -> pass(0, () -> {
+                    instalments.remove(peer);
+                    news.run();
+                }));
     }
 
-    private void read(Message message, Consumer<Message> then) {
+    private void read(int peer, Message message, Consumer<Message> then) {
         if (message instanceof CompactEvent event && event.omitsKeys()) {
             pass(
                     Costs.MESSAGE + Costs.EVENT_SIGNATURE + event.payload().count() * Costs.KEY_LOOKUP,
-                    () -> withKeys(event).ifPresent(then));
-            return;
+                    () -> restored(message, () -> withKeys(peer, event)).ifPresent(then));
+        } else if (message instanceof Message.Instalment instalment) {
+            pass(Costs.MESSAGE, () -> restored(message, () -> kept(peer, instalment)).ifPresent(then));
+        } else {
+            pass(
+                    Costs.MESSAGE + (message instanceof CompactEvent ? Costs.EVENT_SIGNATURE : 0),
+                    () -> then.accept(message));
         }
-        pass(Costs.MESSAGE + (message instanceof CompactEvent ? Costs.EVENT_SIGNATURE : 0), () -> then.accept(message));
     }
 
-    private Optional<Message> withKeys(CompactEvent sent) {
-        if (!world.plan().isRealistic()) {
-            return Optional.of(sent);
-        }
-        var bytes = new Encoder();
-        sent.encodeInTheSameEpoch(bytes);
+    private Optional<Message> restored(Message sent, Supplier<Message> restoring) {
         try {
-            var restored = (CompactEvent) Decoder.whole(
-                    bytes.toBytes(),
-                    in -> Message.decode(in, world.genesis().hash(), Optional.of(sent.epochId()), ledger.keys()));
-            if (!restored.ref().equals(sent.ref())) {
-                world.monitor().broken(Promise.P2, "node " + machine.id() + " put other keys into " + sent);
-            }
-            machine.count("keys_restored");
-            return Optional.of(restored);
-        } catch (UnknownKeyException e) {
+            return Optional.of(world.plan().isRealistic() ? restoring.get() : sent);
+        } catch (UnknownKeyException | LostPartException e) {
             machine.count("keys_unknown");
             return Optional.empty();
         }
+    }
+
+    private PayloadParts instalmentsOf(int peer) {
+        return instalments.computeIfAbsent(peer, _ -> new PayloadParts());
+    }
+
+    private Message kept(int peer, Message.Instalment instalment) {
+        instalmentsOf(peer)
+                .add(instalment.itemsBefore(), instalment.items(), world.genesis().hash(), ledger.keys());
+        return instalment;
+    }
+
+    private Message withKeys(int peer, CompactEvent sent) {
+        var bytes = new Encoder();
+        sent.encodeInTheSameEpoch(bytes);
+        var restored = (CompactEvent) Decoder.whole(
+                bytes.toBytes(),
+                in -> Message.decode(
+                        in, world.genesis().hash(), Optional.of(sent.epochId()), ledger.keys(), instalmentsOf(peer)));
+        if (!restored.ref().equals(sent.ref())) {
+            world.monitor().broken(Promise.P2, "node " + machine.id() + " put other keys into " + sent);
+        }
+        machine.count("keys_restored");
+        return restored;
     }
 
     /** Messages of the same moment share one. */

@@ -250,7 +250,7 @@ public final class ReplicaLoop implements Mesh.Listener {
         return waitedMillis > STUCK_MILLIS
                 && inputs.size() >= SHED_FROM_INPUTS
                 && switch (message) {
-                    case CompactEvent _, Vouch _, Message.Inventory _, Message.Pull _, Message.ReferredPull _ -> true;
+                    case CompactEvent _, Message.Instalment _, Vouch _, Message.Inventory _, Message.Pull _, Message.ReferredPull _ -> true;
                     default -> false;
                 };
     }

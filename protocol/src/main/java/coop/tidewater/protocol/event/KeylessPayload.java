@@ -88,12 +88,33 @@ public final class KeylessPayload {
         return encoded.length;
     }
 
+    /** Without looking inside. */
+    public static KeylessPayload decode(Decoder in) {
+        return new KeylessPayload(new Encoder(in.remaining())
+                .varint(in.varint())
+                .varint(in.varint())
+                .bytes(in.bytes(Payload.MAX_BYTES / Byte.SIZE))
+                .bytes(in.bytes(Payload.MAX_BYTES))
+                .toBytes());
+    }
+
+    Decoder reader() {
+        return new Decoder(encoded);
+    }
+
     /**
      * Reads one, and puts back what it leaves out.
      *
      * @throws UnknownKeyException if the book cannot
      */
     public static Payload restore(Decoder in, Hash network, KeyBook keys) {
+        var whole = new Encoder(2 * in.remaining());
+        int count = restoreOnto(whole, in, network, keys);
+        return new Payload(whole.toBytes(), count);
+    }
+
+    /** Returns how many items it has added. */
+    static int restoreOnto(Encoder whole, Decoder in, Hash network, KeyBook keys) {
         long lastHeight = in.varint();
         Span span = new Span(lastHeight - in.varint(), lastHeight).within(keys.span());
         BitSet keyless = BitSet.valueOf(in.bytes(Payload.MAX_BYTES / Byte.SIZE));
@@ -101,7 +122,6 @@ public final class KeylessPayload {
         long[] signers = signersIn(shortened, keyless);
         keys.prefetch(signers);
         byte[] preamble = preambleOf(network);
-        var whole = new Encoder(shortened.length + signers.length * (OMITTED_BYTES + 1));
         int count = 0;
         for (var items = new Decoder(shortened); items.remaining() > 0; count++) {
             int length = items.varint(Item.MAX_BYTES);
@@ -117,7 +137,7 @@ public final class KeylessPayload {
             whole.raw(shortened, items.skip(restBytes), restBytes);
         }
         require(whole.size() <= Payload.MAX_BYTES, "a payload is too long with its keys");
-        return new Payload(whole.toBytes(), count);
+        return count;
     }
 
     /** Each must bring a signature, or a few bytes could cost any number of lookups. */

@@ -41,6 +41,7 @@ public final class Counters {
         ITEMS_SIGHTED,
 
         ITEMS_MERGED,
+        INSTALMENTS_SENT,
         ITEMS_CARRIED,
         ITEMS_HANDED_ON,
         ITEMS_SENT_AGAIN,

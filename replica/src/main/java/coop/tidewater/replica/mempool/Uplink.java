@@ -34,6 +34,10 @@ public final class Uplink {
     private long creators = 1;
     private long spentMillis;
     private long keptBytes;
+
+    /** What has gone as instalments of the next event. Each kind of room is less by that. */
+    private int aheadBytes;
+
     private boolean hasBacklog;
 
     /** What this node's events have lately been allowed to carry, whatever its link. */
@@ -90,20 +94,38 @@ public final class Uplink {
         double share = PAYLOAD_SHARE * Math.max(link.share(), COMFORTABLE_SHARE);
         long savedBytes = (long) payloadBytes.refill(clock.nowMillis(), perSecond(share), 1 + 1.5 * perEvent(share));
         if (hasBacklog && lateShare() == 0) {
-            return savedBytes;
+            return savedBytes - aheadBytes;
         }
-        return Math.min(savedBytes, 1 + perEvent(inTime(hasBacklog ? fullShare() : evenShare())));
+        return Math.min(savedBytes, 1 + perEvent(inTime(hasBacklog ? fullShare() : evenShare()))) - aheadBytes;
     }
 
     void spend(long bytes) {
         payloadBytes.spend(bytes);
         spentMillis = clock.nowMillis();
         keptBytes = 0;
+        forgetAhead();
+    }
+
+    boolean isWorthAnInstalment(long bytes) {
+        return bytes >= perSecond(1) * Integer.getInteger("w", 4) / 1000;
+    }
+
+    void sentAhead(int bytes) {
+        aheadBytes += bytes;
+        keptBytes = 0;
+    }
+
+    int aheadBytes() {
+        return aheadBytes;
+    }
+
+    void forgetAhead() {
+        aheadBytes = 0;
     }
 
     /** What an event is filled to by choice. */
     long comfortableBytes() {
-        return perEvent(inTime(ownPart(comfortableShare())));
+        return perEvent(inTime(ownPart(comfortableShare()))) - aheadBytes;
     }
 
     long comfortableBytesOfPeer() {
@@ -113,7 +135,7 @@ public final class Uplink {
     /** What it is filled to for peers. A node whose link is weak takes nothing from them. */
     long hospitableBytes() {
         long evenBytes = perEvent(inTime(evenShare())) - (hasBacklog ? 0 : keptBytes);
-        return link.share() < 0.5 ? 0 : Math.min(evenBytes, perEvent(ownPart((comfortableShare() + fullShare()) / 2)));
+        return link.share() < 0.5 ? 0 : Math.min(evenBytes, perEvent(ownPart((comfortableShare() + fullShare()) / 2))) - aheadBytes;
     }
 
     /** How much one peer may have carried a second time. */

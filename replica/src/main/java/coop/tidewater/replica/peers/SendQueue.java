@@ -1,5 +1,10 @@
 package coop.tidewater.replica.peers;
 
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.groupingBy;
+import java.util.function.IntFunction;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import static coop.tidewater.replica.Tuning.BURST_MILLIS;
 import static coop.tidewater.replica.Tuning.BUSY_LINK_SHARE;
 import static coop.tidewater.replica.Tuning.MIN_SPARE_SHARE;
@@ -58,12 +63,10 @@ public final class SendQueue {
     private final List<LaneQueue> queues =
             Stream.generate(LaneQueue::new).limit(Lane.values().length).toList();
 
-    /** This node's newest event, and the peers that are still to get it. */
-    private List<Message> pushed = List.of();
+    /** The peers that are still to get this node's newest event or instalment, each in its form. */
+    private final Queue<Waiting> unpushed = new ArrayDeque<>();
 
-    private int[] unpushed = {};
-    private IntPredicate knowsKeys = _ -> true;
-    private double meanPushedBytes;
+    private @Nullable Message pushedAlong;
     private double wireBytesPerPayloadByte = 1;
     private long pushes;
 
@@ -95,33 +98,28 @@ public final class SendQueue {
      * peers get it as the link falls free. Or the link's queue would overflow, and a share or a repair would wait behind all the
      * copies. The next event ends that wait.
      *
-     * @param keyKnowers the others get an event with the keys that it omits
+     * @param along follows it to each peer
      */
-    public void push(int[] prompt, int[] later, List<Message> messages, IntPredicate keyKnowers) {
-        pushTo(unpushed.length);
+    public void push(int[] prompt, int[] later, IntFunction<? extends Message> formFor, @Nullable Message along) {
+        pushFor(Double.MAX_VALUE, unpushed.size());
         pushes++;
-        pushed = messages;
-        unpushed = IntStream.concat(Arrays.stream(prompt), Arrays.stream(later)).toArray();
-        knowsKeys = keyKnowers;
-        weighPush();
-        pushTo((int) Math.min(prompt.length, 1 + PUSH_BURST_MILLIS / millisPerCopy()));
+        pushedAlong = along;
+        IntStream.concat(Arrays.stream(prompt), Arrays.stream(later))
+                .forEach(peer -> unpushed.add(new Waiting(peer, formFor.apply(peer))));
+        pushFor(PUSH_BURST_MILLIS, prompt.length);
     }
 
-    private void weighPush() {
-        long keyKnowers = Arrays.stream(unpushed).filter(knowsKeys).count();
-        meanPushedBytes = 0;
-        for (Message message : pushed) {
-            long omitted = keyKnowers * (message.sizeBytes() - message.wireBytes());
-            meanPushedBytes += (double) message.sizeBytes() - (double) omitted / Math.max(1, unpushed.length);
-            if (message instanceof CompactEvent event) {
-                pushedPayloadBytes.add(
-                        clock.nowMillis(),
-                        (long) unpushed.length * event.payload().sizeBytes());
-                omittedBytes.add(clock.nowMillis(), omitted);
-            }
-        }
-        wireBytesPerPayloadByte =
-                1 - omittedBytes.perSecond(clock.nowMillis()) / (1 + pushedPayloadBytes.perSecond(clock.nowMillis()));
+    /** @param copies of an own event, one for each peer, as they would go without instalments */
+    public void weigh(List<CompactEvent> copies) {
+        long now = clock.nowMillis();
+        pushedPayloadBytes.add(
+                now, copies.stream().mapToLong(copy -> copy.payload().sizeBytes()).sum());
+        omittedBytes.add(
+                now,
+                copies.stream()
+                        .mapToLong(copy -> copy.sizeBytes() - copy.wireBytes())
+                        .sum());
+        wireBytesPerPayloadByte = 1 - omittedBytes.perSecond(now) / (1 + pushedPayloadBytes.perSecond(now));
     }
 
     /** What a byte of this node's payloads has lately taken of the link, for each peer. */
@@ -129,34 +127,34 @@ public final class SendQueue {
         return wireBytesPerPayloadByte;
     }
 
-    /** How many of its own events this node has sent. */
+    /** How many of its own events and instalments this node has sent. */
     public long pushes() {
         return pushes;
     }
 
-    private void pushTo(int peerCount) {
-        int[] peers = Arrays.copyOf(unpushed, Math.min(peerCount, unpushed.length));
-        unpushed = Arrays.copyOfRange(unpushed, peers.length, unpushed.length);
-        if (peers.length > 0) {
-            pushed.forEach(message -> pushEachItsForm(peers, message));
-            pushedUntilMillis =
-                    Math.max(pushedUntilMillis, (double) clock.nowMillis()) + peers.length * millisPerCopy();
+    /** The last copy may overdraw the time. */
+    private void pushFor(double millis, int maxPeers) {
+        var copies = new ArrayList<Waiting>();
+        double takenMillis = 0;
+        while (takenMillis <= millis && copies.size() < maxPeers && unpushed.poll() instanceof Waiting copy) {
+            copies.add(copy);
+            long bytes = copy.message.wireBytes() + (pushedAlong == null ? 0 : pushedAlong.wireBytes());
+            takenMillis += 1000.0 * bytes / link.configuredBytesPerSecond();
         }
+        if (copies.isEmpty()) {
+            return;
+        }
+        copies.stream()
+                .collect(groupingBy(Waiting::message, LinkedHashMap::new, toList()))
+                .forEach((form, alike) -> broadcast(peersOf(alike), form));
+        if (pushedAlong != null) {
+            broadcast(peersOf(copies), pushedAlong);
+        }
+        pushedUntilMillis = Math.max(pushedUntilMillis, (double) clock.nowMillis()) + takenMillis;
     }
 
-    private void pushEachItsForm(int[] peers, Message message) {
-        if (message instanceof CompactEvent event
-                && event.omitsKeys()
-                && !Arrays.stream(peers).allMatch(knowsKeys)) {
-            broadcast(Arrays.stream(peers).filter(knowsKeys).toArray(), event);
-            broadcast(Arrays.stream(peers).filter(knowsKeys.negate()).toArray(), event.withKeys());
-        } else {
-            broadcast(peers, message);
-        }
-    }
-
-    private double millisPerCopy() {
-        return 1000.0 * meanPushedBytes / link.configuredBytesPerSecond();
+    private static int[] peersOf(List<Waiting> copies) {
+        return copies.stream().mapToInt(Waiting::peer).toArray();
     }
 
     /** Answers to clients share the link, though they do not pass through here. */
@@ -214,11 +212,11 @@ public final class SendQueue {
 
     /** Sends what the link has room for, and returns when it will have more. */
     public long tick() {
-        while (unpushed.length > 0 && pushedUntilMillis <= clock.nowMillis() + BURST_MILLIS) {
-            pushTo(1 + (int) (BURST_MILLIS / 2.0 / millisPerCopy()));
+        while (!unpushed.isEmpty() && pushedUntilMillis <= clock.nowMillis() + BURST_MILLIS) {
+            pushFor(BURST_MILLIS / 2.0, unpushed.size());
         }
         return Math.min(
-                sendWaiting(), unpushed.length > 0 ? (long) pushedUntilMillis - BURST_MILLIS + 1 : Long.MAX_VALUE);
+                sendWaiting(), !unpushed.isEmpty() ? (long) pushedUntilMillis - BURST_MILLIS + 1 : Long.MAX_VALUE);
     }
 
     private long sendWaiting() {

@@ -1,5 +1,6 @@
 package coop.tidewater.replica.wire;
 
+import java.util.function.Function;
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.crypto.Hash;
@@ -48,7 +49,10 @@ public final class CompactEvent implements Message {
     /** Of one that is about to be pushed. */
     private @Nullable KeylessPayload keyless;
 
-    /** By leaving out keys, on its way here or from here. */
+    /** How many of its items have gone as instalments. Only the rest is then in {@link #keyless}. */
+    private int itemsAhead;
+
+    /** By leaving out keys and instalments, on its way here or from here. */
     private int savedBytes;
 
     private CompactEvent(
@@ -84,13 +88,20 @@ public final class CompactEvent implements Message {
 
     /** A bare event goes so after another of its epoch, if that is shorter. */
     public CompactEvent travellingAs(KeylessPayload shorter) {
-        if (shorter.sizeBytes() >= payload.sizeBytes()) {
-            return this;
-        }
+        return shorter.sizeBytes() >= payload.sizeBytes() ? this : after(0, shorter);
+    }
+
+    /** For a peer that has been sent so many of its first items as {@link Message.Instalment}s. */
+    public CompactEvent after(int items, KeylessPayload rest) {
         CompactEvent copy = copy();
-        copy.keyless = shorter;
-        copy.savedBytes = payload.sizeBytes() - shorter.sizeBytes();
+        copy.itemsAhead = items;
+        copy.keyless = rest;
+        copy.savedBytes = payload.sizeBytes() - rest.sizeBytes();
         return copy;
+    }
+
+    public int itemsAhead() {
+        return itemsAhead;
     }
 
     public boolean omitsKeys() {
@@ -242,14 +253,14 @@ public final class CompactEvent implements Message {
         }
     }
 
-    /** @param keys only if its payload leaves some out */
-    static CompactEvent decode(Decoder in, Hash network, EpochId epoch, boolean isWhole, @Nullable KeyBook keys) {
+    static CompactEvent decode(
+            Decoder in, Hash network, EpochId epoch, boolean isWhole, Function<Decoder, Payload> payloadReader) {
         Slot slot = Slot.decode(in);
         long timeMillis = in.varint();
         Optional<DrawTicket> ticket = DrawTicket.decodeOptional(in);
         Signature signature = Signature.decode(in);
         int payloadAt = in.position();
-        Payload payload = keys == null ? Payload.decode(in) : KeylessPayload.restore(in, network, keys);
+        Payload payload = payloadReader.apply(in);
         int savedBytes = Math.max(0, payload.sizeBytes() - (in.position() - payloadAt));
         long[] slots = selfParentFirst(SlotCodec.decode(in, slot.round()), slot.creator());
         if (isWhole) {

@@ -1,5 +1,8 @@
 package coop.tidewater.replica.wire;
 
+import java.util.List;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.Item;
 import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
 
 import coop.tidewater.protocol.crypto.Hash;
@@ -29,6 +32,15 @@ public record KeyOmission(KeyBook keys, Span span) {
 
     public boolean suits(long peerHeight) {
         return peerHeight >= span.firstHeight() + SLACK_BLOCKS;
+    }
+
+    /** For the peers that this {@linkplain #suits suits}. */
+    public KeylessPayload appliedTo(List<Item> items, Hash network) {
+        return KeylessPayload.of(Payload.of(items), network, suits(span.lastHeight()) ? keys : KeyBook.NONE, sound());
+    }
+
+    private Span sound() {
+        return span.isEmpty() ? new Span(0, 0) : span;
     }
 
     /** A node that lags, or has just loaded its state, leaves nothing out. */

@@ -1,5 +1,9 @@
 package coop.tidewater.replica.wire;
 
+import java.util.function.Function;
+import coop.tidewater.protocol.event.Payload;
+import coop.tidewater.protocol.event.PayloadParts;
+import coop.tidewater.protocol.event.KeylessPayload;
 import coop.tidewater.ledger.history.ShardQuestion;
 import coop.tidewater.ledger.snapshot.PieceId;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -45,6 +49,8 @@ final class MessageCodec {
     private static final int REFERRED_PULL = 18;
     private static final int SAME_EPOCH_EVENT = 19;
     private static final int KEYLESS_EVENT = 40;
+    private static final int INSTALMENT = 41;
+    private static final int REST_OF_EVENT = 42;
     private static final int QUESTION = 36;
     private static final int ANSWER = 37;
     private static final int MAJORITY = 38;
@@ -71,6 +77,8 @@ final class MessageCodec {
                 event.epochId().encode(out.octet(event.wholeEvent() == null ? BARE_EVENT : WHOLE_EVENT));
                 event.encodeFields(out, false);
             }
+            case Message.Instalment instalment ->
+                instalment.items().encode(out.octet(INSTALMENT).varint(instalment.itemsBefore()));
             case Vouch vouch -> vouch.encodeFields(out.octet(VOUCH));
             case Message.ForkAlert alert -> alert.proof().encode(out.octet(FORK_ALERT));
             case Message.ForgeryAlarm alarm -> alarm.event().encode(out.octet(FORGERY_ALARM));
@@ -153,25 +161,30 @@ final class MessageCodec {
     }
 
     static void encodeInTheSameEpoch(CompactEvent event, Encoder out) {
-        if (event.wholeEvent() == null) {
+        if (event.itemsAhead() > 0) {
+            event.encodeFields(out.octet(REST_OF_EVENT).varint(event.itemsAhead()), true);
+        } else if (event.wholeEvent() == null) {
             event.encodeFields(out.octet(event.omitsKeys() ? KEYLESS_EVENT : SAME_EPOCH_EVENT), true);
         } else {
             encode(event, out);
         }
     }
 
-    static Message decode(Decoder in, Hash network, Optional<EpochId> lastEpoch, KeyBook keys) {
+    static Message decode(
+            Decoder in, Hash network, Optional<EpochId> lastEpoch, KeyBook keys, PayloadParts instalments) {
         int kind = in.octet();
         return switch (kind) {
-            case BARE_EVENT -> CompactEvent.decode(in, network, EpochId.decode(in), false, null);
-            case SAME_EPOCH_EVENT, KEYLESS_EVENT ->
-                CompactEvent.decode(
-                        in,
-                        network,
-                        lastEpoch.orElseThrow(() -> new MalformedException("the first event names no epoch")),
-                        false,
-                        kind == KEYLESS_EVENT ? keys : null);
-            case WHOLE_EVENT -> CompactEvent.decode(in, network, EpochId.decode(in), true, null);
+            case BARE_EVENT -> CompactEvent.decode(in, network, EpochId.decode(in), false, Payload::decode);
+            case WHOLE_EVENT -> CompactEvent.decode(in, network, EpochId.decode(in), true, Payload::decode);
+            case SAME_EPOCH_EVENT -> decodeInTheSameEpoch(in, network, lastEpoch, Payload::decode);
+            case KEYLESS_EVENT ->
+                decodeInTheSameEpoch(in, network, lastEpoch, all -> KeylessPayload.restore(all, network, keys));
+            case REST_OF_EVENT -> {
+                int itemsAhead = in.varint(Payload.MAX_BYTES);
+                yield decodeInTheSameEpoch(
+                        in, network, lastEpoch, rest -> instalments.finish(itemsAhead, rest, network, keys));
+            }
+            case INSTALMENT -> new Message.Instalment(in.varint(Payload.MAX_BYTES), KeylessPayload.decode(in));
             case VOUCH -> Vouch.decode(in);
             case FORK_ALERT -> new Message.ForkAlert(ForkProof.decode(in));
             case FORGERY_ALARM -> new Message.ForgeryAlarm(EventRef.decode(in));
@@ -219,6 +232,12 @@ final class MessageCodec {
                         in.bytes(Message.Slice.MAX_BYTES));
             default -> decodeRequest(kind, in);
         };
+    }
+
+    private static CompactEvent decodeInTheSameEpoch(
+            Decoder in, Hash network, Optional<EpochId> lastEpoch, Function<Decoder, Payload> payload) {
+        EpochId epoch = lastEpoch.orElseThrow(() -> new MalformedException("the first event names no epoch"));
+        return CompactEvent.decode(in, network, epoch, false, payload);
     }
 
     private static Message.Request decodeRequest(int kind, Decoder in) {

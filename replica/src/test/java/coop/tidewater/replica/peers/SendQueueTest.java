@@ -60,11 +60,11 @@ class SendQueueTest {
         pushing.link().configure(1_000L * LONG.sizeBytes());
         int[] peers = IntStream.range(0, 200).toArray();
 
-        pushing.push(peers, new int[0], List.of(SHORT), _ -> true);
+        pushing.push(peers, new int[0], _ -> SHORT, null);
         assertThat(copies.getAndSet(0)).isEqualTo(200);
         node.pass(1_000);
 
-        pushing.push(peers, new int[0], List.of(LONG), _ -> true);
+        pushing.push(peers, new int[0], _ -> LONG, null);
         for (int millis = 0; copies.get() < 200; millis++) {
             node.pass(1);
             pushing.tick();

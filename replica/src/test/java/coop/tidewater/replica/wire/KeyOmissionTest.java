@@ -58,11 +58,12 @@ class KeyOmissionTest {
         var queue = new SendQueue(links, new TestNode(4));
         queue.link().configure(25_000_000);
 
-        queue.push(
-                new int[] {0, 1, 2, 3},
-                new int[0],
-                List.of(omission.appliedTo(EVENT, Hash.ZERO)),
-                peer -> omission.suits(heights[peer]));
+        CompactEvent event = omission.appliedTo(EVENT, Hash.ZERO);
+        List<CompactEvent> copies = java.util.Arrays.stream(heights)
+                .mapToObj(height -> omission.suits(height) ? event : event.withKeys())
+                .toList();
+        queue.weigh(copies);
+        queue.push(new int[] {0, 1, 2, 3}, new int[0], copies::get, null);
 
         assertThat(omits).isEqualTo(Map.of(0, false, 1, false, 2, true, 3, true));
         assertThat(queue.wireBytesPerPayloadByte()).isBetween(0.8, 0.87);
