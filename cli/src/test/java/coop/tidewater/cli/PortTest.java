@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.outbox.Outbox;
 import coop.tidewater.mirror.port.PortServer;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -38,7 +40,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,21 +58,32 @@ class PortTest {
     private static SmallNetwork network;
     private static LedgerClient client;
     private static Path till;
-    private static PortServer server;
-    private static PortCaller caller;
+
+    private PortServer server;
+    private PortCaller caller;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
         network = new SmallNetwork(folder);
         client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD);
         till = folder.resolve("till");
+    }
+
+    /** Anew for each test, since a later port with the same key stops it. */
+    @BeforeEach
+    void open() throws IOException, InterruptedException {
         server = serverOf(client, till);
         caller = new PortCaller(till, server.port());
+        awaitItsFence(caller, UUID.randomUUID().toString());
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        server.close();
     }
 
     @AfterAll
     static void stop() throws IOException {
-        server.close();
         client.close();
         network.close();
     }
@@ -307,6 +322,39 @@ class PortTest {
     }
 
     @Test
+    void aMirrorThatWasTakenForDeadDoesNotPayWhatItsSuccessorHasPaid(@TempDir Path folder)
+            throws IOException, InterruptedException {
+        long before = balanceOf(ALICE);
+        String body = transfer(ALICE, BOB, 11, "");
+        var isFirst = new AtomicBoolean(true);
+        try (var node = new FalseNode(asked -> {
+                    if (asked.request() instanceof Request.Submit submit
+                            && Action.of(submit.action().bytes()).operation() instanceof Operation.Transfer
+                            && isFirst.getAndSet(false)) {
+                        Path anew = folder.resolve("successor");
+                        try (var successor = serverOf(client, anew)) {
+                            new PortCaller(anew, successor.port()).insist("/v1/operations", "held", body);
+                        }
+                    }
+                    return network.ask(asked);
+                });
+                LedgerClient delayed = clientOf(node);
+                var first = serverOf(delayed, folder)) {
+            var program = new PortCaller(folder, first.port());
+            for (String key : List.of("held", "held", "later")) {
+                assertThat(program.perform(key, body).toString()).contains("503", "another mirror");
+            }
+        }
+        try (var restarted = serverOf(client, folder)) {
+            assertThat(new PortCaller(folder, restarted.port())
+                            .perform("held", body)
+                            .toString())
+                    .contains("409", "paid-before");
+        }
+        assertThat(balanceOf(ALICE)).isEqualTo(before - 11);
+    }
+
+    @Test
     void anOldStoreDoesNotCallAKeyUnpaidThatWasSignedAnewAndPaid(@TempDir Path folder)
             throws IOException, InterruptedException {
         long before = balanceOf(ALICE);
@@ -318,9 +366,7 @@ class PortTest {
                             && Action.of(submit.action().bytes()).operation() instanceof SealedTransfer
                             && isFirst.getAndSet(false)) {
                         copyStore(folder, restored);
-                        try (var rival = serverOf(client, folder.resolve("rival"))) {
-                            awaitItsFence(new PortCaller(folder.resolve("rival"), rival.port()), "rival");
-                        }
+                        takeTheNumberOf(Action.of(submit.action().bytes()));
                     }
                     return network.ask(asked);
                 });
@@ -386,6 +432,17 @@ class PortTest {
     private static void awaitItsFence(PortCaller program, String key) throws IOException, InterruptedException {
         assertThat(program.perform(key, transfer(ALICE, BOB, 5_000, "")).toString())
                 .contains("insufficient-funds");
+    }
+
+    /** As another device would, by a payment that moves nothing. */
+    private static void takeTheNumberOf(Action held) {
+        var device = new Member(
+                client.verifier().network(),
+                ALICE,
+                network.wallet().key("alice").secret(),
+                held.number(),
+                client.clock());
+        client.submit(device.sign(new Operation.Transfer(BOB, 5_000, ""))).join();
     }
 
     /** By another program, since closing a file gives up this one's lock of it. */

@@ -8,11 +8,17 @@ import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Fence;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.tree.Sorts;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Puts a {@link Fence} before all that a key has signed so far. It blocks. Journal: bug-v4-a-lost-key-in-flight. */
 final class Fencing implements AutoCloseable {
@@ -21,6 +27,10 @@ final class Fencing implements AutoCloseable {
 
     private final LedgerClient client;
     private final Outbox outbox;
+
+    /** By account, the number of the last fence that was signed here. */
+    private final Map<Long, Long> ownNumbers = new ConcurrentHashMap<>();
+
     private boolean isClosed;
 
     Fencing(LedgerClient client, Outbox outbox) {
@@ -41,6 +51,7 @@ final class Fencing implements AutoCloseable {
                 .join();
         for (int tries = 0; tries < MOST_TRIES; tries++, nextFree = nextFree(account, key)) {
             long number = numberAbove(account, nextFree);
+            ownNumbers.put(account, number);
             Action fence =
                     new Member(client.verifier().network(), account, key, number, client.clock()).sign(new Fence());
             if (new Dispatch(client, fence).send() instanceof Fate.Applied(Receipt receipt)) {
@@ -55,6 +66,23 @@ final class Fencing implements AutoCloseable {
         }
         throw new IOException(
                 "earlier payments cannot be fenced off, since another device keeps taking higher numbers");
+    }
+
+    /** Whoever has put up a later fence may pay again what is asked of this outbox, so nothing that is signed here may pass that. */
+    void requireNoLaterFenceBelow(long number, long account, PublicKey key) throws IOException {
+        if (Fence.isHighEnough(number, ownNumbers.getOrDefault(account, 0L))) {
+            requireNoLaterFence(account, key);
+        }
+    }
+
+    void requireNoLaterFence(long account, PublicKey key) throws IOException {
+        Optional<Long> highest = client.readNewest(new Query.OfEntry<>(Sorts.FENCES, account, key))
+                .join()
+                .value();
+        if (highest.orElse(0L) > ownNumbers.getOrDefault(account, 0L)) {
+            throw new IOException("another mirror has begun to pay with the same signing key, so ask that one,"
+                    + " or restart this one. To run both, give each a key of its own");
+        }
     }
 
     private synchronized long numberAbove(long account, long nextFree) throws IOException {

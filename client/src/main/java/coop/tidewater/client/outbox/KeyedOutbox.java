@@ -60,9 +60,9 @@ public final class KeyedOutbox implements AutoCloseable {
         this.client = client;
         this.outbox = outbox;
         this.store = store;
-        this.numbers = new NumberBlocks(outbox);
-        this.lines = new NamedLines(client);
         this.fencing = new Fencing(client, outbox);
+        this.numbers = new NumberBlocks(outbox, fencing);
+        this.lines = new NamedLines(client);
         this.lostKeys = new LostKeys(client, fencing, store, signers);
     }
 
@@ -174,7 +174,7 @@ public final class KeyedOutbox implements AutoCloseable {
         }
     }
 
-    /** Another device has taken it, or has put up a fence with the same key. */
+    /** Another device has taken it, or a fence with the same key is above it. */
     private static boolean hasLostItsNumber(Fate fate) {
         return fate instanceof Fate.Displaced
                 || (fate instanceof Fate.Applied(Receipt receipt)
@@ -190,6 +190,7 @@ public final class KeyedOutbox implements AutoCloseable {
         lostKeys.search(action.signer());
         Fate fate = new Dispatch(client, action).settle();
         if (fate instanceof Fate.Lapsed || hasLostItsNumber(fate)) {
+            fencing.requireNoLaterFence(action.signer(), action.key());
             // An old copy of the store lacks the action that was signed in its place.
             lostKeys.requireUnpaid(action, filed.opening());
         }

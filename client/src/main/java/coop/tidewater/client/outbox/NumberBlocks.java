@@ -15,18 +15,23 @@ final class NumberBlocks {
     }
 
     private final Outbox outbox;
+    private final Fencing fencing;
     private final Map<Long, Reserved> byAccount = new ConcurrentHashMap<>();
 
-    NumberBlocks(Outbox outbox) {
+    NumberBlocks(Outbox outbox, Fencing fencing) {
         this.outbox = outbox;
+        this.fencing = fencing;
     }
 
     long next(Intention intent) throws IOException {
         Reserved block = of(intent.account());
         synchronized (block) {
             if (block.next == block.end) {
-                block.next = outbox.reserveNumbers(intent.account(), intent.key(), SIZE);
-                block.end = block.next + SIZE;
+                long first = outbox.reserveNumbers(intent.account(), intent.key(), SIZE);
+                fencing.requireNoLaterFenceBelow(
+                        first + SIZE, intent.account(), intent.key().publicKey());
+                block.next = first;
+                block.end = first + SIZE;
             }
             return block.next++;
         }
