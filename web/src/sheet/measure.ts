@@ -1,7 +1,8 @@
 /** A weight as people write it, such as 25%, 7:30 or 62 m2, like the command's `Measure`. */
 const TIME = /^(\d{1,6}):([0-5]\d)(?::00)?(?: ?h)?$/;
+/** No number begins with a mark right after a letter: Rs.500 is seldom half a rupee. */
 const LABELLED =
-  /^([\p{L}\p{Sc}%]{1,4}(?:\. )?)? *([\d.,].{0,80}?)(?<=\d) *([\p{L}\p{Sc}%][\p{L}\p{Sc} ./]{0,15}(?:(?<=m|ft)[23\u00b2\u00b3])?)?$/su;
+  /^([\p{L}\p{Sc}%]{1,4}(?:\. )?)? *((?:\d|(?<!\p{L})[.,]).{0,80}?)(?<=\d) *([\p{L}\p{Sc}%][\p{L}\p{Sc} ./]{0,15}(?:(?<=m|ft)[23\u00b2\u00b3])?)?$/su;
 
 /** A time's number is in minutes. The label is the same for "1 hour" and "2 Hours". */
 export function measureOf(written: string): { number: string; label: string } {
@@ -13,5 +14,5 @@ export function measureOf(written: string): { number: string; label: string } {
   return { number, label: label.replace(/[ .]|(?<=\p{L}{2})s\.?$/gu, "") };
 }
 
-/** A bare number may stand beside a currency. Beside 25% or 5k, it could be on either scale. */
-export const areAlike = (label: string, other: string) => label === other || /^\p{Sc}$/u.test(label + other);
+/** A bare number may stand beside a currency. Beside 25%, 5k or cents, it could be on either scale. */
+export const areAlike = (label: string, other: string) => label === other || /^(?!\u00a2)\p{Sc}$/u.test(label + other);

@@ -15,8 +15,10 @@ record Measure(String number, String label) {
     static final String PERCENT = "%";
 
     private static final Pattern TIME = Pattern.compile("(\\d{1,6}):([0-5]\\d)(?::00)?(?: ?h)?");
+
+    /** No number begins with a mark right after a letter: Rs.500 is seldom half a rupee. */
     private static final Pattern LABELLED = Pattern.compile(
-            "(?s)([\\p{L}\\p{Sc}%]{1,4}(?:\\. )?)? *([\\d.,].{0,80}?)(?<=\\d) *([\\p{L}\\p{Sc}%][\\p{L}\\p{Sc} ./]{0,15}(?:(?<=m|ft)[23\u00b2\u00b3])?)?");
+            "(?s)([\\p{L}\\p{Sc}%]{1,4}(?:\\. )?)? *((?:\\d|(?<!\\p{L})[.,]).{0,80}?)(?<=\\d) *([\\p{L}\\p{Sc}%][\\p{L}\\p{Sc} ./]{0,15}(?:(?<=m|ft)[23\u00b2\u00b3])?)?");
 
     static Measure of(String written) {
         String text = written.replaceAll("\\p{Zs}", " ");
@@ -35,8 +37,8 @@ record Measure(String number, String label) {
         return new Measure(parts.group(2), label.replaceAll("[ .]|(?<=\\p{L}{2})s\\.?$", ""));
     }
 
-    /** A bare number may stand beside a currency. Beside 25% or 5k, it could be on either scale. */
+    /** A bare number may stand beside a currency. Beside 25%, 5k or cents, it could be on either scale. */
     static boolean areAlike(String label, String other) {
-        return label.equals(other) || (label + other).matches("\\p{Sc}");
+        return label.equals(other) || (label + other).matches("(?!\u00a2)\\p{Sc}");
     }
 }
