@@ -9,11 +9,12 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long a round should last. Each node wants the longest of three times, and all go by the middle of what their peers want:
+ * How long a round should last. Each node wants the longest of four times, and all go by the middle of what their peers want:
  *
  * <ul>
  *   <li>what events take to come, or the votes split;
  *   <li>what keeps its own replica's queue short;
+ *   <li>what leaves it the processor time to take its clients' actions;
  *   <li>what leaves a supermajority the processor time to keep their ledgers up with the order.
  * </ul>
  *
@@ -59,7 +60,9 @@ public final class Tempo {
     private final TrimmedMean lagMillis = new TrimmedMean(ROUNDS_KEPT);
     private final TrimmedMean lengthMillis = new TrimmedMean(LENGTHS_KEPT);
     private final TrimmedMean lateMillis = new TrimmedMean(ROUNDS_KEPT);
+    private final IntakeWait intake = new IntakeWait();
     private double quickestMillis = 1;
+    private double usualMillis = 1;
     private double slowestMillis = 1;
     private double easyMillis = 1;
     private double agreedMillis;
@@ -68,8 +71,8 @@ public final class Tempo {
     public void keep(Pace pace, int rosterSize) {
         wishes = new Wish[rosterSize];
         quickestMillis = pace.eventMillis();
-        slowestMillis = Math.max(
-                Math.max(quickestMillis, Pace.usualEventMillis(rosterSize)), 1000 * rosterSize / FEW_EVENTS_PER_SECOND);
+        usualMillis = Math.max(quickestMillis, Pace.usualEventMillis(rosterSize));
+        slowestMillis = Math.max(usualMillis, 1000 * rosterSize / FEW_EVENTS_PER_SECOND);
         easyMillis = Math.clamp(easyMillis, quickestMillis, slowestMillis);
     }
 
@@ -108,6 +111,11 @@ public final class Tempo {
         lagMillis.add(millis);
     }
 
+    /** A client's action has waited so long to be checked. */
+    public void sawIntakeWait(long millis) {
+        intake.add(millis, millis > usualMillis);
+    }
+
     public void sawRoundLast(long millis) {
         lengthMillis.add(millis);
     }
@@ -127,7 +135,7 @@ public final class Tempo {
     }
 
     private double relievingMillis() {
-        return Math.clamp(LAG_SHARE * lagMillis.get(), easyMillis, slowestMillis);
+        return Math.max(intake.roundMillis(), Math.clamp(LAG_SHARE * lagMillis.get(), easyMillis, slowestMillis));
     }
 
     /** For a round whose events have all come. */
@@ -144,6 +152,7 @@ public final class Tempo {
 
     /** This node's own wish stands in for the silent seats. So liars are under a third of the count, whenever and however often they speak. */
     public void sweep(long nowMillis) {
+        intake.sweep();
         long ownMillis = wishMillis();
         long longestMillis = Math.max(OVERDUE_MILLIS, (long) slowestMillis);
         long[] wantedMillis = Arrays.stream(wishes)

@@ -4,6 +4,7 @@ import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -115,6 +116,38 @@ class TempoTest {
         IntStream.range(0, 2).forEach(_ -> tempo.sawRoundLast(700));
 
         assertThat(tempo.roundMillis()).isEqualTo(700);
+    }
+
+    private static void takeActions(Tempo tempo, int sweeps, long... waitsMillis) {
+        for (int sweep = 0; sweep < sweeps; sweep++) {
+            Arrays.stream(waitsMillis).forEach(tempo::sawIntakeWait);
+            tempo.sweep(0);
+        }
+    }
+
+    @Test
+    void actionsThatQueueToBeCheckedSlowEvenFourNodesUntilTheQueueIsGone() {
+        Tempo tempo = amongNodes(4);
+
+        takeActions(tempo, 9, 30, 30, 30);
+        assertThat(tempo.leastMillis()).isEqualTo(60);
+
+        takeActions(tempo, 9, 5_000, 5_000, 5);
+        assertThat(tempo.leastMillis()).isEqualTo(100);
+
+        takeActions(tempo, 6);
+        assertThat(tempo.eventMillis()).isEqualTo(Pace.usualEventMillis(4));
+    }
+
+    @Test
+    void butNotAShortPauseNorAClientThatHoldsUpItsOwn() {
+        Tempo tempo = amongNodes(4);
+
+        takeActions(tempo, 9, 20, 20, 5_000, 5_000);
+        assertThat(tempo.wishMillis()).isEqualTo(Pace.usualEventMillis(4));
+
+        takeActions(tempo, 3, 300, 300, 300);
+        assertThat(tempo.wishMillis()).isEqualTo(Pace.usualEventMillis(4));
     }
 
     @Test
