@@ -73,6 +73,7 @@ The subjects:
 - [823](decisions/823-long-rounds-fed-themselves.md) Long rounds fed themselves
 - [831](decisions/831-a-link-that-is-too-thin-for-the-events.md) A link that is too thin for the events
 - [A node that had dropped out, and is suddenly needed](decisions/v4-a-needed-node-comes-back.md): Nine seconds of a freeze were round trips and timers, and three are left
+- [A starved node is needed](decisions/v4-a-starved-node-is-needed.md): The freeze of 8 s on one real process, and why its ledger was not stopped
 - [Events that fit long rounds](decisions/v4-long-rounds.md): With 201 up, events were sized for rounds half as long as they were
 - [What a round waits for](decisions/v4-what-a-round-waits-for.md): Starved nodes carry little and stragglers show no tickets. Sending payload ahead of its event gained nothing
 - [Two defences hit the honest nodes that a round needed](decisions/v4-nobody-whom-a-round-needs.md): After a kill, stalled nodes were shunned and retries made creators seem wasteful

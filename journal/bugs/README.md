@@ -58,6 +58,8 @@ An id such as `clients-3` names the search that found the bug. Searches of diffe
 - [A countersigner that miscalculated once stayed halted](bug-v4-a-countersigner-stayed-halted.md)
 - [A made-up chain kept a needed node out of the graph](bug-v4-a-made-up-chain-held-a-needed-node.md)
 - [A node whose ledger lagged found honest creators costly](bug-v4-a-laggard-found-honest-creators-costly.md), and held up the rounds
+- [A needed node's graph waited for its ledger](bug-v4-a-needed-node-waited-for-its-ledger.md)
+- [Skipped blocks filled a voter's link](bug-v4-skipped-blocks-filled-a-voters-link.md)
 
 ## The client API, floods and overload
 
