@@ -5,7 +5,6 @@ import coop.tidewater.protocol.event.EventRef;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An event's parents as one node holds them. Those of the round before are its <em>sources</em>, and are known by their cells
@@ -24,82 +23,90 @@ final class Ancestry {
     /** From the parents' names, so the same at every node and floor. Cells are not: they depend on which fork came first. */
     private final BitSet sourceCreators;
 
+    private final boolean earnsItsRound;
+    private boolean lacksAParent;
     private int firstChoice = Round.NO_CELL;
     private long drawnLot = Long.MAX_VALUE;
 
-    /** @param others the parents that are not the first in their slots, held or not */
-    private Ancestry(long sourceRound, HeldParents parents, List<EventRef> others, Rounds rounds) {
-        this.parents = parents;
-        this.firstSources = parents.firstsIn(sourceRound);
-        this.sourceCreators = (BitSet) firstSources.clone();
-        var forks = new ArrayList<Integer>(0);
-        for (EventRef parent : others) {
-            if (parent.round() == sourceRound) {
-                sourceCreators.set(parent.creator());
-                int cell = rounds.cellOf(parent);
-                if (cell != Round.NO_CELL) {
-                    forks.add(cell);
-                    consider(cell, rounds.get(sourceRound));
-                }
-            }
-        }
-        this.forkSources = forks.isEmpty()
-                ? NO_CELLS
-                : forks.stream().mapToInt(Integer::intValue).toArray();
+    /** Parents below the floor are left out: no election or order to come reads them. */
+    Ancestry(Event event, Rounds rounds) {
+        long sourceRound = event.round() - 1;
+        var others = new ArrayList<EventRef>(0);
+        List<HeldParents.Firsts> firsts = firstsAmong(event.parents(), rounds, others);
+        parents = new HeldParents(firsts, heldAmong(others, rounds));
+        firstSources = parents.firstsIn(sourceRound);
+        sourceCreators = (BitSet) firstSources.clone();
         if (!firstSources.isEmpty()) {
             consider(rounds.get(sourceRound).luckiestOf(firstSources), rounds.get(sourceRound));
         }
+        var forks = new ArrayList<Integer>(0);
+        for (EventRef parent : others) {
+            int cell = rounds.cellOf(parent);
+            lacksAParent |= cell == Round.NO_CELL && parent.round() >= rounds.floor();
+            if (parent.round() == sourceRound) {
+                sourceCreators.set(parent.creator());
+            }
+            if (parent.round() == sourceRound && cell != Round.NO_CELL) {
+                forks.add(cell);
+                consider(cell, rounds.get(sourceRound));
+            }
+        }
+        forkSources = forks.isEmpty()
+                ? NO_CELLS
+                : forks.stream().mapToInt(Integer::intValue).toArray();
+        earnsItsRound = earnsItsRound(event, others, rounds.rosterSize());
     }
 
     /**
      * An event is its creator's only one of its round, and has at most one parent by each creator, all of earlier rounds. Above round 0 its
      * sources are a supermajority. The parents' names show that, so the answer is the same at every floor.
      */
-    static boolean earnsItsRound(Event event, int rosterSize) {
-        List<EventRef> parents = event.parents();
+    private boolean earnsItsRound(Event event, List<EventRef> others, int rosterSize) {
         var creators = new BitSet(rosterSize);
-        long round = event.round();
-        int sources = 0;
-        for (int i = 0; i < parents.size(); i++) {
-            EventRef parent = parents.get(i);
-            if (parent.round() >= round) {
-                return false;
-            }
-            creators.set(parent.creator());
-            sources += parent.round() == round - 1 ? 1 : 0;
+        long highestRound = -1;
+        for (HeldParents.Firsts some : parents.firsts()) {
+            creators.or(some.creators());
+            highestRound = Math.max(highestRound, some.round());
         }
+        for (EventRef parent : others) {
+            creators.set(parent.creator());
+            highestRound = Math.max(highestRound, parent.round());
+        }
+        long round = event.round();
+        int sources = sourceCreators.cardinality();
         return event.slot().isWitness()
-                && creators.cardinality() == parents.size()
+                && highestRound < round
+                && creators.cardinality() == event.parents().size()
                 && (round == 0 || sources >= Rules.supermajorityOf(rosterSize));
     }
 
-    /** Null if a parent at or above the floor is not held. Those below it are left out: no election or order to come reads them. */
-    static @Nullable Ancestry of(Event event, Rounds rounds) {
-        var others = new ArrayList<EventRef>(0);
-        List<HeldParents.Firsts> firsts = firstsAmong(event.parents(), rounds, others);
-        var forks = new ArrayList<EventRef>(0);
-        for (EventRef parent : others) {
-            if (rounds.holds(parent)) {
-                forks.add(parent);
-            } else if (parent.round() >= rounds.floor()) {
-                return null;
-            }
-        }
-        return new Ancestry(event.round() - 1, new HeldParents(firsts, List.copyOf(forks)), others, rounds);
+    boolean earnsItsRound() {
+        return earnsItsRound;
+    }
+
+    /** Whether one at or above the floor is not held. */
+    boolean lacksAParent() {
+        return lacksAParent;
+    }
+
+    private static List<EventRef> heldAmong(List<EventRef> names, Rounds rounds) {
+        return names.isEmpty()
+                ? List.of()
+                : names.stream().filter(rounds::holds).toList();
     }
 
     /** Those that are held as the first in their slots, as nearly all are. The rest are added to {@code others}. */
     private static List<HeldParents.Firsts> firstsAmong(List<EventRef> parents, Rounds rounds, List<EventRef> others) {
         long floor = rounds.floor();
-        var byRound = new BitSet[(int) (rounds.end() - floor)];
+        var byRound = new long[(int) (rounds.end() - floor)][];
         for (int i = 0; i < parents.size(); i++) {
             EventRef parent = parents.get(i);
             if (rounds.find(parent.round()) instanceof Round held && parent.equals(held.firstRef(parent.creator()))) {
                 int index = (int) (parent.round() - floor);
                 if (byRound[index] == null) {
-                    byRound[index] = new BitSet(rounds.rosterSize());
+                    byRound[index] = new long[Math.ceilDiv(rounds.rosterSize(), Long.SIZE)];
                 }
-                byRound[index].set(parent.creator());
+                byRound[index][parent.creator() / Long.SIZE] |= 1L << parent.creator();
             } else {
                 others.add(parent);
             }
@@ -107,7 +114,7 @@ final class Ancestry {
         var firsts = new ArrayList<HeldParents.Firsts>();
         for (int index = byRound.length - 1; index >= 0; index--) {
             if (byRound[index] != null) {
-                firsts.add(new HeldParents.Firsts(floor + index, byRound[index]));
+                firsts.add(new HeldParents.Firsts(floor + index, BitSet.valueOf(byRound[index])));
             }
         }
         return List.copyOf(firsts);

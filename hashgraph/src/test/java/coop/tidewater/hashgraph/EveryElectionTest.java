@@ -1,6 +1,5 @@
 package coop.tidewater.hashgraph;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -91,7 +90,9 @@ class EveryElectionTest {
     }
 
     private static Vertex admit(Event event, Rounds rounds) {
-        return rounds.add(event, requireNonNull(Ancestry.of(event, rounds)));
+        var ancestry = new Ancestry(event, rounds);
+        assertThat(ancestry.lacksAParent()).isFalse();
+        return rounds.add(event, ancestry);
     }
 
     private record Search(int seats, Rules rules) {

@@ -87,8 +87,9 @@ public final class SeatWatch {
 
     public void certified(long height) {
         long now = nowMillis.getAsLong();
+        long before = Math.min(certifiedHeight, height);
         certifiedHeight = height;
-        blocks.headMap(height, true)
+        blocks.subMap(before, false, height, true)
                 .values()
                 .forEach(block -> block.certifiedMillis = Math.min(block.certifiedMillis, now));
         while (!blocks.isEmpty()

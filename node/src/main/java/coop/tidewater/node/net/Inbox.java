@@ -11,10 +11,13 @@ import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
- * Checks the signatures of the events that one pass over the sockets has brought, together. What comes after such an event
- * waits with it, so that the listener is told all in order. Only the mesh's thread uses it.
+ * Tells the listener all that one pass over the sockets has brought, in order, once that has ended. So the events' signatures are checked
+ * together, and the replica's thread wakes once. Only the mesh's thread uses it.
  */
 final class Inbox {
+    /** A pass over a backlog may be long. */
+    private static final int MAX_HELD_BACK = 512;
+
     private final Executor loop;
     private final List<CompactEvent> events = new ArrayList<>();
     private final List<PublicKey> keys = new ArrayList<>();
@@ -37,20 +40,16 @@ final class Inbox {
         if (event.ref().creator() >= keysByCreator.size()) {
             return;
         }
-        if (events.isEmpty()) {
-            loop.execute(this::flush);
-        }
         events.add(event);
         keys.add(keysByCreator.get(event.ref().creator()));
     }
 
     void tell(Runnable news) {
-        if (events.isEmpty()) {
-            news.run();
-            return;
+        if (heldBack.isEmpty()) {
+            loop.execute(this::flush);
         }
         heldBack.add(news);
-        if (events.size() >= verifier.goodBatchSize()) {
+        if (events.size() >= verifier.goodBatchSize() || heldBack.size() >= MAX_HELD_BACK) {
             flush();
         }
     }

@@ -48,6 +48,9 @@ public final class ReplicaLoop implements Mesh.Listener {
     /** While inputs keep coming they are gathered for this long, since waking for each costs as much as handling it. */
     private static final long GATHER_NANOS = 1_000_000;
 
+    /** So many in one turn have been gathered already, by the links. */
+    private static final int GATHERED_INPUTS = 8;
+
     private final ReplicaInputs<Consumer<Replica>> inputs = new ReplicaInputs<>();
     private final Threads threads;
     private final Clock clock;
@@ -65,7 +68,7 @@ public final class ReplicaLoop implements Mesh.Listener {
     private volatile AdmissionPolicy admission = AdmissionPolicy.OPEN;
     private long progressDueMillis;
     private Consumer<Replica> visitor = _ -> {};
-    private long lastTakenNanos = System.nanoTime();
+    private long gatherUntilNanos = System.nanoTime();
 
     public ReplicaLoop(int self, Threads threads, Clock clock, Tap tap, Runnable posted) {
         this.posted = posted;
@@ -155,14 +158,15 @@ public final class ReplicaLoop implements Mesh.Listener {
         if (inputs.isEmpty()) {
             awaitInput(dueMillis);
         }
-        lastTakenNanos = System.nanoTime();
+        long nowNanos = System.nanoTime();
         // A tick that merely crossed into the next millisecond was short.
-        accept(replica, Math.clamp(INPUT_TIMES_TICK * (tickTookMillis - 1), 0, MAX_INPUT_MILLIS));
+        int taken = accept(replica, Math.clamp(INPUT_TIMES_TICK * (tickTookMillis - 1), 0, MAX_INPUT_MILLIS));
+        gatherUntilNanos = nowNanos + (taken < GATHERED_INPUTS ? GATHER_NANOS : 0);
     }
 
     private void awaitInput(long dueMillis) {
         long idleSinceNanos = System.nanoTime();
-        LockSupport.parkNanos(lastTakenNanos + GATHER_NANOS - idleSinceNanos);
+        LockSupport.parkNanos(gatherUntilNanos - idleSinceNanos);
         try {
             inputs.await(Math.max(1, dueMillis - clock.nowMillis()));
         } catch (InterruptedException e) {
@@ -180,14 +184,18 @@ public final class ReplicaLoop implements Mesh.Listener {
         return inputs.isEmpty() ? dueMillis : 0;
     }
 
-    private void accept(Replica replica, long owedMillis) {
+    /** Returns how many. */
+    private int accept(Replica replica, long owedMillis) {
         long untilMillis = clock.nowMillis() + owedMillis;
         Consumer<Replica> input = inputs.poll();
-        for (int taken = 1; input != null && !threads.isStopped(); taken++) {
+        int taken = 0;
+        while (input != null && !threads.isStopped()) {
+            taken++;
             replicaClock.step();
             input.accept(replica);
             input = taken < MAX_INPUTS_PER_TICK || clock.nowMillis() < untilMillis ? inputs.poll() : null;
         }
+        return taken;
     }
 
     private void publishProgress(Replica replica, LongSupplier readableHeight) {

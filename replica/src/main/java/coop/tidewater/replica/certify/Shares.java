@@ -45,7 +45,9 @@ final class Shares {
 
     void add(long height, int signer, BlsShare share) {
         if (!peers.reputation().isSuspect(signer, Role.SIGNER)) {
-            byHeight.computeIfAbsent(height, _ -> new HashMap<>()).putIfAbsent(signer, share);
+            byHeight.computeIfAbsent(
+                            height, _ -> HashMap.newHashMap(peers.seated().size() + 1))
+                    .putIfAbsent(signer, share);
         }
     }
 

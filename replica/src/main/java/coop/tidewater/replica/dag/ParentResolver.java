@@ -138,9 +138,11 @@ final class ParentResolver {
         boolean areOnTheirWay =
                 !child.isOutOfTurn && (looks < held.length || countUnheardOf(child, held) > roster.tolerated());
         int seenTo = 0;
+        // The self-parent, and then from a place of its own, so that every event has children that wait for it.
+        int others = held.length - 1;
+        int turn = (1 + child.ref().creator()) % Math.max(1, others);
         for (int step = 0; step < looks; step++) {
-            // The self-parent, and then from a place of its own, so that every event has children that wait for it.
-            int i = step == 0 ? 0 : 1 + (step + child.ref().creator()) % (held.length - 1);
+            int i = step == 0 ? 0 : step + turn - (step + turn > others ? others : 0);
             long slot = child.event.parentSlot(i);
             if (held[i] != null || Slot.roundOf(slot) < graph.floor()) {
                 continue;

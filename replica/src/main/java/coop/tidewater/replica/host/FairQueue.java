@@ -120,13 +120,23 @@ public final class FairQueue<T> {
         Node<T> node = root;
         for (FairShare share : path) {
             Node<T> child = child(node, share);
-            node.order.remove(child);
-            child.served += cost / child.share.weight();
-            node.order.add(child);
+            serve(child, cost, node.order);
             // Without this an endless supply of newcomers would stop the clock, and starve all who came before.
             node.clock += child.isNew ? cost / node.childrenWeight : 0;
             child.isNew = false;
             node = child;
+        }
+    }
+
+    /** On most steps of a path a share has no rival, and keeps its place. */
+    private void serve(Node<T> child, double cost, TreeSet<Node<T>> order) {
+        boolean hasRivals = order.size() > 1;
+        if (hasRivals) {
+            order.remove(child);
+        }
+        child.served += cost / child.share.weight();
+        if (hasRivals) {
+            order.add(child);
         }
     }
 
