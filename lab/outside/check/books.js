@@ -20,11 +20,22 @@ export class Books {
 
   /** The lines above the first position, up to the second. */
   lines(account, after, through) {
-    return this.#of(account).filter(({ line }) => after < line.position && line.position <= through).map(({ line }) => line);
+    return this.#of(account).slice(this.#countThrough(account, after), this.#countThrough(account, through)).map(({ line }) => line);
   }
 
   chainAt(account, position) {
-    return this.#of(account).findLast(({ line }) => line.position <= position)?.chain ?? NO_LINES;
+    return this.#of(account)[this.#countThrough(account, position) - 1]?.chain ?? NO_LINES;
+  }
+
+  #countThrough(account, position) {
+    const entries = this.#of(account);
+    let [low, high] = [0, entries.length];
+    while (low < high) {
+      const middle = (low + high) >> 1;
+      if (entries[middle].line.position <= position) low = middle + 1;
+      else high = middle;
+    }
+    return low;
   }
 
   #of(account) {

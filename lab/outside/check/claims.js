@@ -16,6 +16,8 @@ const nameOf = ({ creditor, debtor, name }) => [creditor, debtor, folded(name)].
 export class Claims {
   /** By parties and name, and then by slot. */
   #written = new Map();
+  /** The same slots, under each of their parties. */
+  #byParty = new Map();
   #mandateOf;
   #settleMonth;
   #changed;
@@ -28,7 +30,7 @@ export class Claims {
   /** As one of an account's lists must have them. */
   shown(list, account) {
     const isListed = ({ creditor, debtor, consent }) => (list === 'claims' ? creditor === account : debtor === account && (consent === ACCEPTED) === (list === 'debts'));
-    return this.#allOpen().filter(isListed).map(({ creditor, debtor, slot, name, amount, paid, forgiven, consent, day, secret }) =>
+    return this.#of(account).filter(isOpen).filter(isListed).map(({ creditor, debtor, slot, name, amount, paid, forgiven, consent, day, secret }) =>
       [list === 'claims' ? debtor : creditor, slot, name, amount, paid, forgiven, consent, day, secret].join()).sort();
   }
 
@@ -40,7 +42,7 @@ export class Claims {
   }
 
   hasMonthOwed(creditor, debtor) {
-    return this.#allOpen().some((claim) => claim.creditor === creditor && claim.debtor === debtor && claim.slot >= FIRST_MONTH);
+    return this.#of(debtor).some((claim) => isOpen(claim) && claim.creditor === creditor && claim.debtor === debtor && claim.slot >= FIRST_MONTH);
   }
 
   month(named, month, time) {
@@ -73,7 +75,7 @@ export class Claims {
 
   /** Whether the two have a claim that a sealed transfer with those marks does not rule out. */
   hasBesides(creditor, debtor, marks) {
-    const all = [...this.#written.values()].flatMap((slots) => [...slots.values()]).filter((claim) => claim.creditor === creditor && claim.debtor === debtor);
+    const all = this.#of(debtor).filter((claim) => claim.creditor === creditor && claim.debtor === debtor);
     const open = all.filter(isOpen).length;
     return open > 64 || all.length - open > 256 || all.some(({ name, consent }) => consent !== DECLINED && !marks.includes(markOfName(name)));
   }
@@ -111,7 +113,7 @@ export class Claims {
     const today = Math.floor(time / DAY_MILLIS);
     const writing = (objections, claim, isMade) => ({ objections, isMade, effect: () => claim && this.write(claim) });
     if (deed === 'bill') {
-      const offers = this.#allOpen().filter(({ creditor, debtor, consent }) => creditor === own && debtor === party && consent === OFFERED);
+      const offers = this.#of(own).filter(isOpen).filter(({ creditor, debtor, consent }) => creditor === own && debtor === party && consent === OFFERED);
       const secret = 1 + (parseInt(sha256(fromHex(actionId)).slice(0, 8), 16) % (2 ** 20 - 1));
       return writing(
         { 'claim exists': this.#slots(asCreditor).has(INVOICE), 'too many claims': party >= 0 && offers.length >= 64, 'unfit change': party === own },
@@ -137,6 +139,7 @@ export class Claims {
 
   write(claim) {
     this.#slots(claim).set(claim.slot, claim);
+    for (const party of [claim.creditor, claim.debtor]) this.#byParty.set(party, (this.#byParty.get(party) ?? new Set()).add(this.#slots(claim)));
     this.#changed({ ...claim, isOpen: isOpen(claim) });
     if (claim.slot < FIRST_MONTH || isOpen(claim)) return;
     const mandate = this.#mandateOf(claim);
@@ -161,7 +164,7 @@ export class Claims {
     return this.#written.get(nameOf(named)) ?? this.#written.set(nameOf(named), new Map()).get(nameOf(named));
   }
 
-  #allOpen() {
-    return [...this.#written.values()].flatMap((slots) => [...slots.values()]).filter(isOpen);
+  #of(party) {
+    return [...(this.#byParty.get(party) ?? [])].flatMap((slots) => [...slots.values()]);
   }
 }
