@@ -19,7 +19,7 @@ const DONE = 0;
 const keys = [];
 let port;
 
-class Port {
+export class Port {
   #folder;
   #words;
   #url;
@@ -95,12 +95,17 @@ export async function afterwards() {
   await kill();
 }
 
+export function positionsByOrder(history) {
+  const paid = new Map();
+  for (const { action: { operation: { reference } }, verdict, position } of history.order) {
+    if (verdict === DONE && reference?.startsWith('order-')) paid.set(reference, [...(paid.get(reference) ?? []), position]);
+  }
+  return paid;
+}
+
 export const checks = {
   *'P3 an order is paid once if its till was told so, and otherwise never'(history) {
-    const paid = new Map();
-    for (const { action: { operation: { reference } }, verdict, position } of history.order) {
-      if (verdict === DONE && reference?.startsWith('order-')) paid.set(reference, [...(paid.get(reference) ?? []), position]);
-    }
+    const paid = positionsByOrder(history);
     for (const told of history.all('last').length > 0 ? history.all('till') : []) {
       const positions = paid.get(told.reference) ?? [];
       const isTrue = told.ending === 'done' ? positions.length === 1 && positions[0] === told.position : positions.length === 0;
