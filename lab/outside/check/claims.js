@@ -8,7 +8,7 @@ const [OFFERED, ACCEPTED, DECLINED] = [0, 1, 2];
 const DAY_MILLIS = 86_400_000;
 
 export const leftOf = ({ amount, paid, forgiven }) => amount - paid - forgiven;
-export const codeIn = (made) => made >= 2 ** 52 && { debtor: (made % 2 ** 32) - 1, secret: Math.floor(made / 2 ** 32) % 2 ** 20 };
+export const codeIn = (made) => made >= 2 ** 52 && { debtorsPlace: (made % 2 ** 32) - 1, secret: Math.floor(made / 2 ** 32) % 2 ** 20 };
 export const markOfName = (name) => sha256(text(folded(name))).slice(0, 16);
 const isOpen = (claim) => leftOf(claim) > 0 && claim.consent !== DECLINED;
 const nameOf = ({ creditor, debtor, name }) => [creditor, debtor, folded(name)].join();

@@ -1,4 +1,5 @@
 // What has a name is done once: docs/PROTOCOL.md, section 3, and docs/MEMBERS.md, "Rent". This shares no rule with the model.
+import { placeOfAccount } from '../protocol/shapes.js';
 import { codeIn } from './claims.js';
 import { folded, monthOf, openMonths } from './names.js';
 
@@ -51,11 +52,11 @@ export function* overpayments(order) {
   const left = new Map();
   for (const { action: { signer, operation }, position, payments } of order.filter(({ verdict }) => verdict === DONE)) {
     const { kind, account, change, payer = signer, made, debt } = operation;
-    if (change?.deed === 'bill') left.set([account, change.party, folded(change.name)].join(), change.amount);
+    if (change?.deed === 'bill') left.set([account, placeOfAccount(change.party), folded(change.name)].join(), change.amount);
     const paid = kind === 'payBatch' ? operation.rows.filter((_, row) => payments[row].verdict === DONE) : [operation];
     const named = kind === 'payDebt' && ['invoice', 'request'].includes(debt.kind) ? [{ recipient: debt.creditor, reference: debt.name, amount: operation.amount }] : [];
     for (const { recipient, reference, amount } of [...paid, ...named].filter(({ reference }) => reference)) {
-      const invoice = [recipient, codeIn(made) ? codeIn(made).debtor : (debt?.debtor ?? payer), folded(reference)].join();
+      const invoice = [recipient, codeIn(made) ? codeIn(made).debtorsPlace : placeOfAccount(debt?.debtor ?? payer), folded(reference)].join();
       if (left.has(invoice) && left.set(invoice, left.get(invoice) - amount).get(invoice) < 0) yield { invoice, position };
     }
   }

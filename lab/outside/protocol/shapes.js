@@ -120,6 +120,9 @@ const post = (r) => ({ space: r.varint(), author: r.varint(), time: r.varint(), 
 
 export const FIRST_MAILBOX = 2 ** 40;
 
+/** An account's number without the series, which each rescue raises. */
+export const placeOfAccount = (account) => account % 10 ** 8;
+
 function postBodyHash(r) {
   demand(!r.flag(), "a block holds a post's text");
   return r.hex();

@@ -2,6 +2,7 @@
 import { markOfName } from '../check/claims.js';
 import { monthOf } from '../check/names.js';
 import { batchesOf, debts, motions, operations } from '../protocol/actions.js';
+import { placeOfAccount } from '../protocol/shapes.js';
 
 const ROUNDS = 6;
 const [PRICE, RENT, CREDITS] = [6, 8, 34];
@@ -35,7 +36,7 @@ export class Market {
     ]);
     const { claims } = await this.#courier.read('claims', seller.account);
     const secretOf = (name) => Number(claims.find((claim) => claim.includes(name))?.split(',').at(-1) ?? 0);
-    const paying = (member, amount, name, debtor = buyer.account, secret = secretOf(name)) => [member, operations.payRequest(seller.account, amount, name, 2 ** 52 + secret * 2 ** 32 + debtor + 1)];
+    const paying = (member, amount, name, debtor = buyer.account, secret = secretOf(name)) => [member, operations.payRequest(seller.account, amount, name, 2 ** 52 + secret * 2 ** 32 + placeOfAccount(debtor) + 1)];
     const sealing = (...names) => [buyer, operations.sealedTransfer(seller.account, 1, Buffer.alloc(234), names.map(markOfName))];
     const collecting = (amount) => [seller, operations.collectMonth(buyer.account, 'stall', seller.account, amount, month)];
     const naming = (member, debt, paid, amount) => [member, operations.payDebt(member.account, debt, paid, amount)];
