@@ -147,6 +147,7 @@ The subjects:
 - [824](decisions/824-what-a-backlog-waits-for.md) What a backlog waits for
 - [A slow entry node](decisions/v4-a-slow-entry-node.md): Who the slowest 1% are, the most that steering can gain, and controls that fed slow nodes
 - [A window at the gateway](decisions/v4-a-window-at-the-gateway.md): Excess waits at the client, in turns between accounts, and only evidence causes a copy
+- [What an overload spends](decisions/v4-rounds-in-an-overload.md): Nothing idles, rounds lengthen while actions queue, and a TypeScript gateway checks certificates on a thread
 
 ## The ledger and its state
 
