@@ -57,7 +57,7 @@ const mandate = (r) =>
     3: () => ({ kind: 'monthly', key: r.hex(), name: r.text(), recipient: r.varint(), amount: r.varint(), nextMonth: r.varint(), isHeld: true }),
     5: () => ({ kind: 'allowance', key: r.hex(), name: r.text(), bookkeeper: r.varint(), credits: r.varint(), month: r.varint(), spent: r.varint() }),
     6: () => ({ kind: 'departure', key: r.hex(), name: 'departure', coop: r.varint() - 1 }),
-    7: (key = r.hex(), reader = r.varint()) => ({ kind: 'reader', key, reader, name: `reader ${reader}` }),
+    7: (_, key = r.hex(), reader = r.varint()) => ({ kind: 'reader', key, reader, name: `reader ${reader}` }),
   });
 
 export const DEEDS = ['bill', 'accept', 'decline', 'forgive', 'refund'];
