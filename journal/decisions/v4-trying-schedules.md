@@ -19,22 +19,24 @@ mint held credits. That was on four real private nodes by the guides, and throug
 
 The other things under such a mark were read again. A second schedule or invoice with one mark is refused, as if it had the same name.
 
-## A payee who stopped the others
+## Open
 
 **A payee can stop a short list.** Wages for two were approved, with the reference "Extra". One of the two then sent the treasury an invoice "Extra" for 1.00. On the
-day their row was beyond that invoice, and so nobody was paid. Nothing is lost, and the mirror says so at each try. `SchedulesTest.noPayeeStopsTheWagesOfTheOthers` was
+day their row was beyond that invoice, and so nobody was paid. Nothing is lost, and the mirror says so at each try. `SchedulesTest.noPayeeStopsTheWagesOfTheOthers` is
 expected to fail.
 
-| Option | Why not |
+| Option | Why not yet |
 |---|---|
-| Always leave the row out, as a run does | One side of a trade could pay 0.01 of the invoice that its row names, have that row left out, and still get the other side |
+| Leave the row out, as a run does | A short list applies wholly or not at all (promise 362) |
 | Pay it as an ordinary row if the invoice is not accepted | An unaccepted invoice that was paid by hand would be paid again |
 | Each row says whether it pays a debt | An invoice that comes after the proposal, and is paid by its link, would be paid again. A claim does not say who paid it, so that looks the same as a payee's trick. And a creditor could still stop the list, by forgiving |
+| An invoice that is smaller than the row, or came after the approval, does not claim it | The payee then bills the whole amount beforehand, and has a friend pay one credit of it |
 | Refuse an invoice that is named like a scheduled row | The refusal confirms a guess at the rows, and an honest creditor cannot bill |
 
-**The fix.** Only leaving the row out neither pays twice nor lets a payee stop the rest. So that is done where one payer pays several accounts: nobody but the payer relies on
-such a list being whole, and a payee harms only themselves. Promise 362 now says so. A list with several payers stays whole, and so does one with a single payee, which can then be
-sent again once the invoice is declined. `schedule add` names the row and the invoice beforehand, and whoever sends it is told what was left out.
+So only leaving the row out neither pays twice nor lets a payee stop the rest, and that would narrow the promise. Meanwhile `schedule add` and `schedule send` name the row and the invoice. A row without a reference pays no invoice, so the guide's wages have none.
+
+**Built and removed.** `b68b2e90f` left the row out where one payer pays several accounts, and kept trades whole: there one side could pay a little of its invoice, lose its row, and still get the other's.
+It made the expected failure pass, and was taken back because it narrowed promise 362.
 
 ## What held
 

@@ -6,7 +6,7 @@ import { RowReference } from "./row.ts";
 import { RunId } from "./run-id.ts";
 import { type Decoded, flag, list, optional, record, text, textOfUpTo, varint, where } from "./wire.ts";
 
-/** So many rows can have several payers, and be held. */
+/** So many rows apply wholly or not at all. */
 export const SHORT_ROWS = 64;
 const [MAX_ROWS, MAX_PAYERS] = [65_536n, 16];
 

@@ -61,10 +61,7 @@ async function termsOf(own: Governed, schedule: Schedule, rows: readonly Schedul
     ...(outright.length > 0 ? await runWarnings(own, new PaymentRun(schedule.run.name, outright), hasBegun) : []),
     totalOf(mine) > spendable(own.record) && <Warning key="short">The account has too little for that now.</Warning>,
     `Once every payer has approved it, anybody can send it: ${daysWords(schedule)}. Days are in UTC. Until it is sent, any payer can cancel it.`,
-    schedule.legs.length > 1 &&
-      (mine.length < rows.length || new Set(rows.map(({ recipient }) => recipient)).size === 1
-        ? `Its ${counted(rows.length, "row")} happen together, or not at all.`
-        : `Its ${counted(rows.length, "row")} happen together. Only one that names a debt which it cannot pay is left out.`),
+    schedule.legs.length > 1 && `Its ${counted(rows.length, "row")} happen together, or not at all.`,
     mine.some(({ hold }) => hold) &&
       "What is held can go back only by its recipient or arbiter, or after its last day.",
     <Rows key="rows" {...own} rows={rows} />,

@@ -190,7 +190,7 @@ class PortTest {
                 "unsent", _ -> new byte[0],
                 "expired", asked -> asked.request() instanceof Request.Submit ? new byte[0] : network.ask(asked));
         for (var liar : liars.entrySet()) {
-            String body = transfer(ALICE, BOB, 11, "");
+            String body = transfer(ALICE, BOB, 12, "");
             var script = new AtomicReference<FalseNode.Script>(network::ask);
             try (var node = new FalseNode(asked -> script.get().framesFor(asked));
                     LedgerClient misled = clientOf(node);

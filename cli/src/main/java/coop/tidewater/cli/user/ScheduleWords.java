@@ -122,7 +122,7 @@ public final class ScheduleWords {
         return reference.isEmpty() ? "" : " for \"" + Words.harmless(reference) + "\"";
     }
 
-    /** That payer's rows which name an invoice that they cannot pay. */
+    /** That payer's rows which name an invoice that they cannot pay, and so stop a short list. */
     public static List<String> obstaclesTo(ScheduledBatch part, long payer, Session session) {
         Dues dues = session.duesOf(payer);
         return part.payments().stream()
@@ -133,10 +133,9 @@ public final class ScheduleWords {
                         .with(row.recipient())
                         .find(new Debt.Invoice(row.recipient(), row.reference(), payer, 0))
                         .filter(invoice -> invoice.consent() != Claim.Consent.DECLINED && invoice.left() < row.amount())
-                        .map(invoice -> "row %d %s, because %s has an invoice \"%s\" with only %s left. %s"
+                        .map(invoice -> "row %d stops them all, because %s has an invoice \"%s\" with only %s left. %s"
                                 .formatted(
                                         row.row() + 1,
-                                        part.isAllOrNothing() ? "stops them all" : "would be left out",
                                         AccountName.of(row.recipient()),
                                         Words.harmless(invoice.name()),
                                         session.unit().format(invoice.left()),

@@ -32,7 +32,7 @@ public record Schedule(
         @Max(Claim.LAST_DAY) long lastDay,
         long secret,
         @Max(Schedule.SHORT_ROWS) List<Leg> legs) {
-    /** So many rows can have several payers, and be held. */
+    /** So many rows apply wholly or not at all. */
     public static final int SHORT_ROWS = 64;
 
     /** One action can then clear it away. */

@@ -60,20 +60,6 @@ public record ScheduledBatch(Schedule schedule, Operation.PayBatch batch) {
         return leg.hold().isPresent() ? plain.held() : plain;
     }
 
-    /**
-     * Whether a row that cannot pay its debt stops the others. It is left out instead where one payer pays several accounts, or any of
-     * those could stop the wages of the rest with an invoice.
-     */
-    public boolean isAllOrNothing() {
-        return schedule.isShort()
-                && (schedule.payers().size() > 1
-                        || batch.rows().stream()
-                                        .map(Operation.Transfer::recipient)
-                                        .distinct()
-                                        .count()
-                                == 1);
-    }
-
     /** The sum of that payer's rows. It stops at the largest long. */
     public long creditsOf(long payer) {
         return payments().stream()

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One payer's rows in a batch of a schedule. Nothing changes until it is {@linkplain #pay paid}. */
@@ -23,9 +22,6 @@ final class PayersShare {
     private final long payer;
     private final BatchRows rows;
     private final List<Escrow> escrows;
-
-    /** In the batch, of its rows that are not held. */
-    private final List<Integer> places = new ArrayList<>();
 
     /** Of all its rows, and of those that are not left out. Empty if that is more than there can be. */
     private final OptionalLong listed;
@@ -39,9 +35,6 @@ final class PayersShare {
             Schedule.Leg leg = part.schedule().leg(place);
             if (leg.payer() == payer) {
                 (leg.hold().isPresent() ? held : direct).add(part.batch().rows().get(place));
-                if (leg.hold().isEmpty()) {
-                    places.add(place);
-                }
             }
         }
         this.records = records;
@@ -73,10 +66,9 @@ final class PayersShare {
         return listed;
     }
 
-    /** By place in the batch. */
+    /** By place among its rows that are not held. */
     Map<Integer, Verdict> skipped() {
-        return rows.skipped().entrySet().stream()
-                .collect(Collectors.toMap(row -> places.get(row.getKey()), Map.Entry::getValue));
+        return rows.skipped();
     }
 
     /** What the batch brings in does not count, so no row depends on the order of the others. */

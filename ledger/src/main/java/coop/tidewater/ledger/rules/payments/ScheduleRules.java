@@ -198,7 +198,7 @@ public final class ScheduleRules {
                 .map(payer -> new PayersShare(records, settlements, part, payer))
                 .toList();
         verdict = part.escrows().stream().allMatch(book::hasPlaceFor)
-                ? checkShares(part, id, shares)
+                ? checkShares(schedule, id, shares)
                 : Verdict.RUN_DIFFERS;
         if (verdict != Verdict.DONE) {
             return Outcome.of(verdict);
@@ -227,7 +227,7 @@ public final class ScheduleRules {
         if (isFinished) {
             end(schedule);
         }
-        // Only a list with one payer leaves any out.
+        // Only a long list leaves any out, and it has one payer.
         return Outcome.skipping(shares.getFirst().skipped());
     }
 
@@ -253,8 +253,7 @@ public final class ScheduleRules {
                         : runs.checkName(payer, id, index)));
     }
 
-    private Verdict checkShares(ScheduledBatch part, RunId id, List<PayersShare> shares) {
-        Schedule schedule = part.schedule();
+    private Verdict checkShares(Schedule schedule, RunId id, List<PayersShare> shares) {
         Verdict verdict = firstRefusal(shares.stream().map(share -> {
             long approved = schedule.approvalIn(debts.accessOf(share.payer()))
                     .orElseThrow()
@@ -263,7 +262,7 @@ public final class ScheduleRules {
                 return Verdict.NOT_APPROVED;
             }
             // The row's own verdict could be "already paid", which a sender would take for the schedule's.
-            if (!share.skipped().isEmpty() && part.isAllOrNothing()) {
+            if (schedule.isShort() && !share.skipped().isEmpty()) {
                 return Verdict.ROW_REFUSED;
             }
             return share.isCovered() ? Verdict.DONE : Verdict.PAYER_SHORT;
