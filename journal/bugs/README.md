@@ -588,6 +588,7 @@ An id such as `clients-3` names the search that found the bug. Searches of diffe
 - [The page hid what a budget vote changes](v4-a-budget-vote-in-words.md)
 - [A lost key whose payment was on its way](bug-v4-a-lost-key-in-flight.md)
 - [A mirror that was taken for dead passed its successor's fence](bug-v4-a-mirror-passed-its-successors-fence.md)
+- [A treasury's paid key got 402](bug-v4-a-treasurys-paid-key-got-402.md)
 - [Weights as people write them were refused](bug-v4-weights-as-people-write-them.md)
 - [Rs.500 weighed half a rupee](bug-v4-a-point-after-a-currency.md)
 - [The page went on saying what had stopped being true](v4-notices-that-outlived-their-facts.md)

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
@@ -46,6 +47,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(300)
@@ -413,6 +415,43 @@ class PortTest {
                 assertThat(statusOf(new PortCaller(each.getKey(), port.port()).insist(hurried, "paid", body)))
                         .isEqualTo(409);
             }
+        }
+    }
+
+    @Test
+    void aLostStoreDoesNotCallATreasurysPaymentUnpaid(@TempDir Path folder) throws IOException, InterruptedException {
+        assertThat(repeatedWithALostStore(paymentOfABookkeeper("shop", 30), folder))
+                .contains("409", "paid-before");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-v4-a-treasurys-paid-key-got-402: a bookkeeper cannot see what the treasury has paid",
+            withExceptions = AssertionError.class)
+    void norOneThatHasUsedUpTheAllowance(@TempDir Path folder) throws IOException, InterruptedException {
+        assertThat(repeatedWithALostStore(paymentOfABookkeeper("hall", 15), folder))
+                .contains("409", "paid-before");
+    }
+
+    /** Of 10 credits, by Alice, from a new treasury. */
+    private static String paymentOfABookkeeper(String treasury, long allowance) {
+        network.succeeds("key new " + treasury);
+        network.succeeds("enrol " + treasury + " --as steward");
+        network.succeeds("pay " + treasury + " 30 --as steward");
+        network.succeeds("access officers bob steward --quorum 2 --as " + treasury);
+        for (String officer : List.of("bob", "steward")) {
+            network.succeeds(
+                    "mandate allowance Supplies alice %d --for %s --as %s".formatted(allowance, treasury, officer));
+        }
+        String account = AccountName.of(network.wallet().key(treasury).account().orElseThrow());
+        return transfer(ALICE, BOB, 10, ", \"reference\": \"Nails\", \"treasury\": \"" + account + "\"");
+    }
+
+    private String repeatedWithALostStore(String body, Path folder) throws IOException, InterruptedException {
+        String key = UUID.randomUUID().toString();
+        assertThat(statusOf(caller.perform(key, body))).isEqualTo(200);
+        try (var second = serverOf(client, folder)) {
+            return new PortCaller(folder, second.port()).perform(key, body).toString();
         }
     }
 

@@ -23,6 +23,12 @@ record PortAnswer(int status, ObjectNode json) {
 
     static PortAnswer of(KeyedStore.Filed filed) {
         return switch (filed.ending().orElseThrow()) {
+            case Ending.Applied(Action action, Receipt receipt)
+            when wasPaidByItsTreasury(action, receipt) ->
+                error(
+                        409,
+                        "paid-before",
+                        "the treasury has made the very same payment. If you mean one more, give it another key and reference");
             case Ending.Applied(Action action, Receipt receipt) -> of(action, receipt);
             case Ending.Never why -> {
                 PortAnswer never = outcome(402, nameOf(why));
@@ -30,6 +36,15 @@ record PortAnswer(int status, ObjectNode json) {
                 yield never;
             }
         };
+    }
+
+    /** That may have been for this very key, if the store has lost it: the signer's statement does not show a treasury's payments. */
+    private static boolean wasPaidByItsTreasury(Action action, Receipt receipt) {
+        return receipt.outcome().verdict() == Verdict.ALREADY_PAID
+                && action.operation()
+                        .credit(action.signer())
+                        .filter(credit -> credit.payer() != action.signer())
+                        .isPresent();
     }
 
     private static PortAnswer of(Action action, Receipt receipt) {
