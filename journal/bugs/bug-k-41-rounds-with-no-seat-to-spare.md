@@ -1,6 +1,11 @@
 # k-41: At 300 real nodes, the p99 was 7.3 s under crashes
 
-Open. **Found by** the benchmarks ([880](../decisions/880-three-hundred-real-nodes-after-quick-returns.md)). Nothing was measured on real nodes this time.
+Open. **Found by** the benchmarks ([880](../decisions/880-three-hundred-real-nodes-after-quick-returns.md)). Version 4 has since had [12.8 s on worse hosts](../decisions/v4-where-the-time-goes.md), nearly all of it one freeze of 8 s.
+
+**That freeze** was mostly [a needed node's wait for its own ledger](bug-v4-a-needed-node-waited-for-its-ledger.md), which is mended. **What is open:** a node that has dropped out must still admit twenty rounds before it can vote.
+One real process that lost 60% of its processor took [0.9 to 2.5 s for it](../decisions/v4-a-starved-node-is-needed.md), and 6 s when it lost 70%. The p99 meets its aim only if that is under about 1.5 s.
+
+The rest of this entry is older, and simulated.
 
 **The slow rounds** after the kill do show in the simulator, if its hosts stall their nodes now and then. One seed each:
 

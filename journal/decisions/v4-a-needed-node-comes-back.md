@@ -28,4 +28,4 @@ One seed each, and the first three changes were run only together. The round tha
 | A smaller depth | It would halve the pull, but more events would go stale |
 
 **What is left.** A needed node that has dropped out still costs more than the 2.5 s that are aimed at. At the peak it must also fetch some 19 MB (calculated). Only a node that stays in the graph avoids that,
-which is what the threads' priorities are for. Neither has run on real machines.
+which is what the threads' priorities are for. On real machines it took 8 s, [for a reason that this had missed](v4-a-starved-node-is-needed.md).
