@@ -41,7 +41,7 @@ The later build also has a replica that is a fifth cheaper for other reasons. In
 
 | | Why |
 |---|---|
-| A needed node stops its ledger and its blocks | The first guess. In the real freeze its replica's and links' threads waited for a core for only a tenth of the time, and the ledger was the one way out. Checking blocks is a ninth of the needed thread. It would help more under a quota for the whole process |
+| A needed node stops its ledger and its blocks | The first guess. In the real freeze its replica's and links' threads waited for a core for only a tenth to a fifth of the time, and the ledger was the one way out. Checking blocks is a ninth of the needed thread. It would help more under a quota for the whole process |
 | A starved node gives up its ledger before the graph | It has threads of its own, and the replica's one thread is what is short |
 | No check of tickets in certified rounds, a seventh of the thread | The node could then build on an event that its peers reject |
 | Peers keep a few rounds below their floors | A fifth more memory for the graph, and still a guess at how stale a height can be |
@@ -62,5 +62,5 @@ Real, from the logs of the 81 nodes that were restarted and not paused. Seconds,
 |---|---|---|---|---|
 | 11, 15, 35 | 14, 23, 43 | 12, 19, 31 | 12, 41, 71 | 39, 80, 145 |
 
-The last are last because their ledgers replay hardly faster than the peak. Their members go elsewhere, and from second 68 on under 3% of all actions waited over 2.5 s. Two thirds of those were sent around the pause,
+The last are last because their ledgers replay hardly faster than the peak. Their members go elsewhere, and from second 68 on under 3% of all actions waited over 2.5 s. Most of those were sent around the pause,
 when [skipped blocks filled the returners' links](../bugs/bug-v4-skipped-blocks-filled-a-voters-link.md), among other causes. A node that was paused still pulls about as many events twice as once, for some seconds. That is unchanged.
