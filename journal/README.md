@@ -347,6 +347,7 @@ The subjects:
 - [400](decisions/400-what-a-node-of-300-costs.md) What a node of 300 costs, and a tenth taken off
 - [401](decisions/401-the-collector-stays.md) The collector stays
 - [A starved node, and what is left of a node's cost](decisions/v4-a-starved-node.md): Compilers that got no time, threads that woke late, larger batches, and why little cost is left to remove
+- [Many small cuts in a node's cost](decisions/v4-many-small-cuts.md): Bitmaps for all parents, forwarded actions in shared batches, and what is left
 - [Which threads get the processor first](decisions/v4-thread-priorities.md)
 
 ## Benchmarks and runs on many machines
