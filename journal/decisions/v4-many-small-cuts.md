@@ -26,7 +26,7 @@ All times are processor time on a shared AMD EPYC with AVX-512, whose load stood
 The real node ran once each, in turn. In a second pair the load generator starved, so that says nothing. Played peers send no inventories and, in that run, few actions.
 
 The parts come from profiles of `sim --scenario peak --nodes 150 --peak-seconds 6 --member-factor 0.1 --client library`, in which every replica finds its caches cold. They are tenths of a second, in one run each, before and after
-`00bf54ea6`. The simulator's report stayed the same to the byte.
+`00bf54ea6`. The simulator's report stayed the same to the byte. Its nodes share each event, so it does not count the reading of tags and lots, which has moved to `links`.
 
 | Part | Change | Before | After |
 |---|---|---|---|
@@ -37,7 +37,7 @@ The parts come from profiles of `sim --scenario peak --nodes 150 --peak-seconds 
 | Tickets' lots | Each is hashed once, where it is decoded | 7 | 0 |
 | The search for a rival epoch | It begins only if over a third name another | 6.5 | 2.7 |
 | A sender's room in the buffer | An array for a map of boxes | 4.4 | under 2.5 |
-| Who backs what | The same bitmaps. They gained nothing here, since the time goes into reaching them | 35 | 35 |
+| Who backs what | The same bitmaps. They gained nothing here, since the time goes into reaching them | 36 | 35 |
 | All of the replica | | 371 | 303 |
 
 `8a6e75c2c` then took the replica to about 280, by one pass over the parents for two. It also has the links tell all that a pass has brought at once, lets the replica skip its gathering after such a batch, and
@@ -55,7 +55,7 @@ four simulated ones at 70,000 a second hand on 4%. So it counts in an overload, 
 |---|---|
 | More inlining (`InlineSmallCode=1200`, `FreqInlineSize=150`) | The ledger's writer takes 6.3, 4.9 and 4.8 µs for 6.6, 5.4 and 5.1, side by side. But a whole node's optimising compiler took 21 s for 14 in its first 100 s. It pays after about two minutes, and a node that returns needs those most |
 | The JDK's own limits | 4.7 µs for 5.3, and 30 core-seconds for 25 in the first 35 s. Either limit raised alone gained nothing |
-| Prefetching further ahead of the allocator, or for writing | Within the 3% by which equal runs differed |
+| Prefetching further ahead of the allocator, or for writing | No gain. Equal runs differed by 3% |
 | Affine tables for the roster's keys | Not built. By the profile it saves 6% of `links`, but making them would stall that thread for some 30 ms at each change of roster |
 | Finding a forgery by a second weighted sum | Not built. By the count of products it only ties with the lanes' sums, at one forgery in 200 |
 | Fewer acknowledgements by TCP | Not tried. No option of a socket delays them by a whole round, and losses would be repaired later |
@@ -65,7 +65,7 @@ to come back to it after other threads have had the core.
 
 ## What stands in the way
 
-- **Signatures,** at 0.3 core, or about twice that without AVX-512. Three fifths of it is the equations, which are [near their limit](v4-signatures-near-their-limit.md). At the client API, one forgery in 200 doubles a signature's price whatever the batch's size.
+- **Signatures,** at 0.3 core, or up to twice that without AVX-512. Over half of it is the equations, which are [near their limit](v4-signatures-near-their-limit.md). At the client API, one forgery in 200 keeps a signature at 9 µs however large the batch.
 - **The ledger,** at 0.55 core and 6.4 kB of garbage an action, is unchanged. Hashing is a quarter of it, and the formats fix what is hashed. Quotas take 8%, and no other part of the rules over 4%. For the first 4,900 blocks of ten million members, listing their cards adds 2%.
 - **Of the replica's thread,** SHA-256 over the parents' names takes a tenth, and BLS about 0.04 core. Both are fixed by what is signed. The rest is cache misses in some thirty tables.
 - **Of the links,** the kernel takes a third, TLS a sixth, and events' signatures a fifth. Each is paid for each event and peer.
