@@ -48,3 +48,4 @@ It made the expected failure pass, and was taken back because it narrowed promis
 - The check from outside now has schedules in its own model, written from the guide. `outside.js run --nodes 4 --seconds 150 --rate 30 --trial schedules` has 24
   members race to send, cancel, release and return, across midnight. It kept every promise through an empty disk, a kill of all nodes, a deaf node, flapping links and a fork bomb.
   Its payers are members, and none is frozen. Full quotas and rescues were not tried on real nodes.
+  It later kept all 27 checks on private nodes too, with the trial `private`. For that run alone, the runner merged both trials' settings and signed longer passes, since the nodes' clocks are ahead.
