@@ -10,6 +10,7 @@ import coop.tidewater.protocol.block.CertifiedHeader;
 import coop.tidewater.protocol.crypto.Bls;
 import coop.tidewater.protocol.crypto.BlsShare;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.Tuning;
@@ -17,6 +18,9 @@ import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.ShareLot;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
 /** The one ledger that all played nodes share. Each of them signs every block, and sends its share to the real node. */
@@ -32,6 +36,7 @@ final class PlayedChain {
     private final Worker applier;
     private final Worker signer;
     private final Consumer<Receipts> certified;
+    private final Queue<CertifiedHeader> certificates = new ConcurrentLinkedQueue<>();
 
     PlayedChain(
             Ledger ledger,
@@ -50,18 +55,35 @@ final class PlayedChain {
         this.certified = certified;
     }
 
-    /** Every action was checked once, by the door that it came in at. */
+    /**
+     * Every action was checked once, by the door that it came in at. As in a real node, other threads decode the actions and fetch their
+     * pages, or this ledger would be slower than the one that is measured.
+     */
     void ordered(OrderedRound round) {
+        CompletableFuture<List<CheckedEvent>> prepared = CompletableFuture.supplyAsync(
+                () -> round.events().parallelStream().map(this::prepare).toList());
         applier.execute(() -> {
-            List<CheckedEvent> events = round.events().stream()
-                    .map(event -> CheckedEvent.of(event, committee, _ -> true))
-                    .toList();
+            certifyWaiting();
+            List<CheckedEvent> events = prepared.join();
             BlockHeader header = ledger.apply(
                             roster.epoch(), round.round(), round.timeMillis(), round.judgeMillis(), events)
                     .orElseThrow()
                     .header();
             signer.after(journeyMillis, () -> sign(header));
         });
+    }
+
+    private CheckedEvent prepare(Event event) {
+        CheckedEvent checked = CheckedEvent.of(event, committee, _ -> true);
+        ledger.prefetchOf(checked).ifPresent(Runnable::run);
+        return checked;
+    }
+
+    /** Clients are waiting, so these go ahead of the rounds that wait too. */
+    private void certifyWaiting() {
+        for (CertifiedHeader block = certificates.poll(); block != null; block = certificates.poll()) {
+            certified.accept(ledger.certify(block));
+        }
     }
 
     private void sign(BlockHeader header) {
@@ -89,6 +111,9 @@ final class PlayedChain {
                 .filter(node -> node.id % Tuning.PEERS_PER_COLLECTORS_NEIGHBOUR == 0)
                 .filter(node -> ShareLot.collects(node.id, header.height(), roster.size()))
                 .forEach(node -> node.send(new Message.Certified(block)));
-        applier.after(journeyMillis, () -> certified.accept(ledger.certify(block)));
+        signer.after(journeyMillis, () -> {
+            certificates.add(block);
+            applier.execute(this::certifyWaiting);
+        });
     }
 }
