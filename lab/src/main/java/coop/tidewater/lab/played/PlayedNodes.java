@@ -4,6 +4,8 @@ import coop.tidewater.lab.workload.Fault;
 import coop.tidewater.lab.workload.FaultPlan;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.store.FoundingFiles;
+import coop.tidewater.ledger.store.Table;
 import coop.tidewater.node.api.ApiServer;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.config.NodeConfig;
@@ -25,6 +27,9 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -77,8 +82,9 @@ public final class PlayedNodes implements AutoCloseable {
         LINKS_LOG.setLevel(Level.WARNING);
         roster = genesis.roster();
         NodeConfig first = configs.getFirst();
-        ledger = Ledger.open(
-                genesis, first.foundingState().orElseThrow(), first.dataFolder().resolve("ledger"));
+        Path founding = withOwnTreePages(
+                first.foundingState().orElseThrow(), first.dataFolder().resolve("founding"));
+        ledger = Ledger.open(genesis, founding, first.dataFolder().resolve("ledger"));
         gossipThread = new Worker("played-gossip", onCrash);
         var applier = new Worker("played-applier", onCrash);
         var signer = new Worker("played-signer", onCrash);
@@ -102,6 +108,25 @@ public final class PlayedNodes implements AutoCloseable {
         // A door serves many, so it is told whose link to answer on in place of who has asked.
         nodes.forEach(node -> node.link.relayTo(
                 (_, message, handled) -> doors.get(node.id % DOORS).fromPeer(node.id, message, handled)));
+    }
+
+    /**
+     * A ledger takes its founding state in as hard links, so what drops the real node's files from the cache would drop these too. Blocks
+     * read only the trees' pages from them, and the posts are too many to copy.
+     */
+    private static Path withOwnTreePages(Path founding, Path copy) throws IOException {
+        Files.createDirectories(copy);
+        List<Path> treePages = new FoundingFiles(founding).of(Table.TREE_PAGES);
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(founding)) {
+            for (Path file : files) {
+                if (treePages.contains(file)) {
+                    Files.copy(file, copy.resolve(file.getFileName()));
+                } else {
+                    Files.createLink(copy.resolve(file.getFileName()), file);
+                }
+            }
+        }
+        return copy;
     }
 
     public static boolean canPlayBeside(FaultPlan.Strike strike) {

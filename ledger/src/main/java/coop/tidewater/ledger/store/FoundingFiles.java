@@ -67,7 +67,7 @@ public record FoundingFiles(Path folder) {
         }
     }
 
-    List<Path> of(Table table) {
+    public List<Path> of(Table table) {
         try (Stream<Path> files = Files.list(folder)) {
             return files.filter(file -> file.getFileName().toString().startsWith(prefixOf(table)))
                     .sorted()
