@@ -7,10 +7,13 @@ const MOST_ROWS = 2 * BATCH_ROWS;
 const MOST_PER_ROW = 9;
 const CREDITS = 1e9;
 const DONE = 0;
+/** Each copy that is refused counts against the payer's quota for failures, which lasts for about 200 runs. */
+const RUNS_PER_PAYER = 100;
 
 export class Treasury {
   #courier;
   #random;
+  #crowd;
   #runs = 0;
 
   constructor(courier, random) {
@@ -19,12 +22,14 @@ export class Treasury {
   }
 
   async open(crowd, council) {
+    this.#crowd = crowd;
     [this.bank, this.payer, ...this.payees] = await Promise.all(Array.from({ length: PAYEES + 2 }, () => crowd.enrol()));
     await council.decide(() => changes.issue(this.bank.account, CREDITS));
   }
 
   /** The funds race the batches, so some batches fall short at first and must stay payable. */
   async payRun() {
+    if (this.#runs % RUNS_PER_PAYER === RUNS_PER_PAYER - 1) this.payer = (await this.#crowd.enrol()) ?? this.payer;
     const { payer, bank } = this;
     const name = `wages ${this.#runs++}`;
     const anyRow = (_, row) => [this.#random.pick(this.payees).account, this.#random.between(1, MOST_PER_ROW), row % 3 === 0 ? `payslip ${row}` : ''];
