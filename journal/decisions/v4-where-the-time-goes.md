@@ -126,3 +126,14 @@ Nothing was given up, every receipt was verified, and no runner was a bottleneck
 The machines cost 539 core-hours, and 190 of them bought nothing. The first timetable left 55 s for the start. Copying the timetable sent the whole build again, and a first start read its founding state for 16 s, so the clients gave up.
 The script then deleted their workload, which I noticed only after a second run without load. So the run with ten million members was dropped, and the checks got 40 and 13 s. Send a timetable by itself, allow 130 s from founding
 to load, and read a client's log before the load begins. The run without load did show 99 nodes restarting into an idle network: half of them served within 20 s.
+
+## The third table
+
+**The questions,** written before the run. The freeze had a cause that [a real process has shown](v4-a-starved-node-is-needed.md), and so had [the long rounds](v4-what-a-round-waits-for.md) in the pause. Both were mended, but the simulator had missed them.
+
+1. How long is the freeze now, among 300 real nodes on throttled hosts, and what is the p99 of `crashes.json`?
+2. Do the final checks pass at this size? They have never all ended.
+3. What does version 3 do on the same machines? Its 7.3 s came from better hosts.
+4. What are the waits of the last code with ten million members, and with liars?
+
+The last throttled host of 201 decides the first, so fewer machines cannot answer it. They are as before, for one run of each.
