@@ -435,6 +435,7 @@ The subjects:
 - [Trying the books, the page and new keys as a user](decisions/v4-trying-as-a-user.md): Readers, shares, a flooded page, a list without a reason, and a rekeying in a stall
 - [Trying backups of shards: lost periods keep a restorable one waiting](decisions/v4-trying-backups-of-shards.md): All four restored everything, but lost periods keep a restorable one waiting
 - [Trying countersigning, panels and joining first](decisions/v4-trying-countersigning.md): Nothing was lost, and two faults cost time
+- [Trying fences, needed nodes and the last speed work](decisions/v4-trying-fences-and-needed-nodes.md): A mirror that was taken for dead paid twice, a point in a weight, and what held
 - [Trying lists, proxies and new keys](decisions/v4-trying-lists-proxies-and-new-keys.md): Five faults, what held, and 99 of 300 in the simulator
 - [Trying long rounds, and nodes that return](decisions/v4-trying-long-rounds-and-returns.md): Nothing was lost on real nodes, and reading found a stall and four gaps
 - [Trying rents](decisions/v4-trying-rents.md): A model of days, a held rent that could not be confirmed, and rents in JSON
