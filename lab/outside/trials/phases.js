@@ -42,7 +42,12 @@ export const checks = {
       if (sides.some(({ length }) => length >= supermajority(history.all('header').findLast(({ at }) => at <= from).seats.length))) continue;
       const until = history.all('together').find(({ since }) => since === from)?.at ?? Infinity;
       const refusals = history.honest('problem').filter(({ at, code, submitted }) => at > from && submitted && code === 'overloaded');
-      const isLate = (look) => refusals.some(({ node, at }) => node === look.node && look.askedAt > at + STALLED_WITHIN_MILLIS);
+      // A busy node refuses only some, such as retries, with the same code. What it takes in a split gets no answer.
+      const answers = ['problem', 'receipt', 'closed'].flatMap((kind) => history.all(kind)).filter(({ at }) => at > from && at < until);
+      const answered = new Set(answers.map(({ node, id, submitted }) => `${node} ${submitted ?? id}`));
+      const taken = history.all('submit').filter(({ node, id, at }) => at > from && !answered.has(`${node} ${id}`));
+      const refusesAllSince = ({ node, at }) => !taken.some((copy) => copy.node === node && copy.at > at && copy.at < at + STALLED_WITHIN_MILLIS);
+      const isLate = (look) => refusals.some((refusal) => refusal.node === look.node && look.askedAt > refusal.at + STALLED_WITHIN_MILLIS && refusesAllSince(refusal));
       yield* history.honest('phase').filter((look) => look.isReady && look.at > from && look.at < until && isLate(look));
     }
   },
