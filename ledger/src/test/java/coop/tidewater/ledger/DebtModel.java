@@ -172,7 +172,13 @@ final class DebtModel {
             case Refund _, Month _ -> true;
             case coop.tidewater.protocol.claim.Debt.Request _ -> false;
         };
-        return isItsClaim && tab.payable(false).stream().mapToLong(Debt::left).sum() > asked.amount()
+        return isItsClaim
+                        && Stream.concat(
+                                                tab.payable(true).stream(),
+                                                tab.invoiceAndRefund().filter(Debt::isOpen))
+                                        .mapToLong(Debt::left)
+                                        .sum()
+                                > asked.amount()
                 ? payDebt(asked)
                         .then(() -> paidRequests.merge(new Request(tab, asked.amount()), nowMillis / 1000, Math::max))
                 : payDebt(asked);

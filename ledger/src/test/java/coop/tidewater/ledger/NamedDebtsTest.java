@@ -15,6 +15,7 @@ import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
+import coop.tidewater.protocol.claim.ClaimChange;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Debt;
@@ -138,6 +139,24 @@ class NamedDebtsTest extends TenantAndLandlord {
                 .as("equal parts that say what is left, or paid")
                 .containsOnly(DONE);
         assertThat(received()).isEqualTo(90);
+    }
+
+    @Test
+    void norDoThoseTermsPayADebtOfAnotherKindUnderThatName() {
+        bill(TENANT, LANDLORD, "No. 7", 10);
+        perform(LANDLORD, new Operation.Transfer(TENANT, 10, "No. 7"));
+        assertThat(perform(TENANT, new Operation.ChangeClaim(TENANT, ClaimChange.refund(LANDLORD, "No. 7", 10))))
+                .isEqualTo(DONE);
+        bill(LANDLORD, TENANT, "No. 7", 10);
+        becomeTreasury();
+        assertThat(byQuorum(new Operation.PayDebt(TENANT, INVOICE, 0, 10, false)))
+                .isEqualTo(DONE);
+        passDays(1);
+
+        assertThat(byOfficers(new Operation.PayRequest(LANDLORD, 10, "No. 7", new ClaimCode(TENANT, 0).asMade()), 0))
+                .isEqualTo(Verdict.CLAIM_EXISTS);
+        assertThat(byQuorum(new Operation.PayDebt(TENANT, new Debt.Refund(LANDLORD, "No. 7"), 0, 10, false)))
+                .isEqualTo(DONE);
     }
 
     private Verdict approve(long officer, long month, long paid, long amount) {

@@ -135,7 +135,7 @@
  *       runs, or would be a dated one that has lapsed, it gets <em>request too old</em>.
  *   <li>A row with a reference goes into sort 6 too. It is skipped if a request with its mark is on record, and it goes to no claim.
  *   <li>So that operation 60 cannot repeat it, a treasury's payment of its own claim in operation 102 goes there too, if it owes more
- *       under that name.
+ *       under that name, in debts of any kind, accepted or not.
  *   <li>A request that counts as paid by another's record gets <em>claim exists</em> while something is owed under its name. Name that
  *       debt instead.
  *   <li>With a {@code code}, operation 35 pays that invoice or nothing, and leaves no record. With a secret of 0, the debtor pays

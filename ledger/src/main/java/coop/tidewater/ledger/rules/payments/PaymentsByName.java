@@ -107,9 +107,20 @@ final class PaymentsByName {
     long owedUnder(Operation.Transfer payment) {
         return payment.reference().isEmpty()
                 ? 0
-                : payableUnder(payment.recipient(), nameFor(payment.recipient(), payment.reference())).values().stream()
-                        .mapToLong(Claim::left)
-                        .reduce(0, (sum, left) -> sum + Math.min(left, Long.MAX_VALUE - sum));
+                : leftOf(payableUnder(payment.recipient(), nameFor(payment.recipient(), payment.reference())));
+    }
+
+    /** The same with the debts of other kinds, to which it would go once those are paid. */
+    long owedInAllUnder(Operation.Transfer payment) {
+        long creditor = payment.recipient();
+        String name = nameFor(creditor, payment.reference());
+        return leftOf(openUnder(creditor, ClaimKey.of(payer, name, 0), rentCalled(name, creditor)));
+    }
+
+    private static long leftOf(SortedMap<ClaimKey, Claim> debts) {
+        return debts.values().stream()
+                .mapToLong(Claim::left)
+                .reduce(0, (sum, left) -> sum + Math.min(left, Long.MAX_VALUE - sum));
     }
 
     /** Whether any name that it does not list could mean something to {@link #pay}. */

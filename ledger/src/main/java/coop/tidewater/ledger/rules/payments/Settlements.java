@@ -43,7 +43,7 @@ public record Settlements(DebtBook debts, RequestBook requests, LostRecords lost
             return payment;
         }
         var terms = new Debt.Request(debt.creditor(), ClaimReference.of(debt.name()), asked.amount(), 0);
-        return byName(asked.payer()).owedUnder(terms.transfer()) > asked.amount()
+        return byName(asked.payer()).owedInAllUnder(terms.transfer()) > asked.amount()
                 ? requests.withTerms(asked.payer(), terms, payment)
                 : payment;
     }
