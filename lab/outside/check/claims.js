@@ -84,8 +84,16 @@ export class Claims {
     return this.#payable(named, time).reduce((sum, claim) => sum + leftOf(claim), 0);
   }
 
+  leftInAll(named, time) {
+    return this.#begun(named, time).reduce((sum, claim) => sum + leftOf(claim), 0);
+  }
+
+  #begun(named, time) {
+    return this.open(named, time).filter(({ slot }) => slot <= FIRST_MONTH + openMonths(time).at(-1));
+  }
+
   #payable(named, time) {
-    const open = this.open(named, time).filter(({ slot }) => slot <= FIRST_MONTH + openMonths(time).at(-1));
+    const open = this.#begun(named, time);
     const [months, accepted] = [open.filter(({ slot }) => slot >= FIRST_MONTH), open.filter(({ consent }) => consent === ACCEPTED)];
     if (this.#mandateOf(named) !== undefined || months.length > 0) return months;
     return accepted.length > 0 ? accepted : open;
