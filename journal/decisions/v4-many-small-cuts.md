@@ -43,6 +43,8 @@ The parts come from profiles of `sim --scenario peak --nodes 150 --peak-seconds 
 `8a6e75c2c` then took the replica to about 280, by one pass over the parents for two. It also has the links tell all that a pass has brought at once, lets the replica skip its gathering after such a batch, and
 sets no timer for an inventory that is not due. Those were not timed apart. The simulated p50 and p99 stayed the same.
 
+**The whole node shows no gain yet.** The manual's run of one node of 300 took 2.75 cores at `7b178e366`, where `982ddb61` had taken 2.42 to 2.79. That is one run, on a machine with AVX2 only, whose host took 280 core-seconds from it.
+
 ## Forwarded actions
 
 Each forwarded batch was checked by itself, and most hold one to eight actions, which cost 15 to 47 µs each. They now share a batch, and after one the next gather for 5 ms. With one real node of four at 16,000 actions a second,

@@ -62,4 +62,4 @@ Events mostly arrive alone, and waiting for more would lengthen a round. A known
 
 ## Verdicts
 
-`commons signatures` found no difference from the library in 18.1 million signatures on 8 lanes of longs, and 16.8 million on 4 lanes of doubles. Both had the same seeds, and the first 7.7 and 6.4 million ran before batches grew to 1,024. Doubles on 8 and on 2 lanes had 0.2 million each. It asks the joint equation, the lanes' sums, single lanes, and known keys in groups of every size. Intel and ARM are untried.
+`commons signatures` found no difference from the library in 18.1 million signatures on 8 lanes of longs, and 16.8 million on 4 lanes of doubles. Both had the same seeds, and the first 7.7 and 6.4 million ran before batches grew to 1,024. Doubles on 8 and on 2 lanes had 0.2 million each. Seeds 101 to 124 later added 24.7 million on 8 lanes of longs, again without a difference. That makes 60 of the 100 million that we wanted: a million take a core three minutes. It asks the joint equation, the lanes' sums, single lanes, and known keys in groups of every size. Intel and ARM are untried.
