@@ -49,6 +49,23 @@ All are pacing, and none bears on safety.
 The last three were run only together, but the trace tells them apart. Costly removed the slow third round. Tickets took the rounds with under 50 tickets from 15 to none. With slow links needed, rounds took 350 to 500 ms for 420 to 1,130.
 That run is harsher than `crashes.json`, since the links slow 2 s after the pause has ended, and its nodes are not back yet. A healthy peak of 12 s had 811 / 1,122 before, and 815 / 1,130 after.
 
+## On the trunk
+
+Simulated at 300 nodes, with `--hosts throttled --client library`, one fresh seed each. A patch traced the rounds and ended each run at its last receipt, so there was no final audit. Nothing was given up, and no monitor fired.
+
+| | Seed | At | p50 / p99 | Earlier, under another seed |
+|---|---|---|---|---|
+| `peak --peak-seconds 8` | 723 | `e50cf4f6a` | 807 / 1,147 | 819 / 1,155 |
+| `third-down --peak-seconds 12` | 722 | `e50cf4f6a` | 1,401 / 1,827 | 1,556 / 2,605 |
+| `crashes.json`, whole | 721 | `2f1b8c81e` | 1,155 / 2,392 | Only within 52 s: 1,729 / 3,686 |
+| `liars --peak-seconds 8` | 724 | `e50cf4f6a` | **5,177 / 8,978** | Never run so |
+
+These include other changes to the replica than this entry's. In `crashes.json` the p99 of a second is 2,400 to 3,200 for five seconds after the kill, and then 1,550 to 2,200 with 201 up. It is over 2,500 for one second at the pause, and one at the slowing.
+Creators were still found costly 2,569 times in that run, which was not examined.
+
+**The liars' run was not traced, and has no twin without these changes.** All its attacks and the change of roster fall within the 8 s. For four seconds there were one or two rounds a second, and 72,000 tips were passed over.
+At 31 nodes, `liars` keeps its limits, as do all scenarios of `sim --check`. `slow-hosts.json` and `blackout.json` were not run again.
+
 ## What lost
 
 | | Result | |
