@@ -69,3 +69,21 @@ The verdict is kept under the very keys, message and signature, and `checkHeader
 
 **The benchmark had been wrong.** It ran the library from its sources, through a loader that names every closure as it is made. The installed library carried 2,100 a second where that carried 1,460, both with the thread.
 It now loads the installed one. With 1,000 members and 2,000 calls open, real, before and after: 1,475 and 1,323, then 1,336 and 1,904 on two cores of a crowded machine, and 1,671 and 2,773 on five that the nodes shared.
+
+## The other aims
+
+Real, on five cores of a crowded machine. A generator on one core cannot verify what four nodes answer, so for the runs of four nodes it was changed to sign ahead and to skip
+certificates and receipts' paths. The final check of the order still ran. No quiet machine was free, so **the capacity of one core, and the aims that rest on it, were not measured.**
+
+| Run, with the library unless it says otherwise | Result |
+|---|---|
+| 15 s at 2,000 a second from cold, 30 s at 7,000, then 10 s at 24,000, before `IntakeWait` | A p99 of 8.6 and 7.1 s in the first two phases, and a goodput of 15,200 |
+| The same with it, and a spike of 30,000 | 1.3 and 0.6 s, and 16,000. The next 5 s carried 28,000. Its first form, beside a starved generator, had 2.2, 0.6 and 10,600 |
+| The fixed client, with a spike of 36,000 | It says nothing: the generator was 11 s late, and gave up 63,000 actions unsent |
+| `payroll.json` with 300,000 members, at 2,000 a second | The others' p99 was 578 ms, against 311 before the payroll. Their p99.9 of 5.3 s was [a bug](../bugs/bug-v4-a-busy-member-behind-a-payroll.md) |
+| That, three times after the fix | 1.3, 8.5 and 32 s, with the generator 1.6, 14 and 39 s late, since other work had its cores. The last left 2,607 unpaid. So only tests show the fix |
+| `abuse.json`, at 0.15 of its rates and 0.3 of its times | 1.2 s while cold, and then 0.8, 0.8, 0.9, 0.3, 0.4, 0.9 and 1.5 under the seven attacks. Nothing was given up |
+| `phone-freeze.json` at 0.12 of its rate, with the fixed client, and one real node of 100 on one core | A p99 of 2.9 s throughout, which is the first retry. The core was full, and the I/O thread waited for it 60 to 85% of the time. 15,000 requests ended with an unknown outcome, for a cause that was not found |
+| That at 0.08, with the library | 0.6 s, and at most 1.5 s around the freeze. But only one request in a hundred then goes to the real node |
+
+The tests of k-42, k-53 and k-63 are no longer expected to fail.
