@@ -250,6 +250,7 @@ The subjects:
 - [460](decisions/460-the-last-slot-beside-the-key.md) The last signed slot, beside the key
 - [751](decisions/751-one-lifecycle.md) one lifecycle
 - [A quick start, and the full size](decisions/v4-a-quick-start.md): Voting before the state loads, caches, the full size as far as it fits, and why there is no image of the cells
+- [A cold start, the full size, and small packets](decisions/v4-a-cold-start-and-the-full-size.md): Long reads and portions, a runner that collapsed, and the return with ten million members
 - [Coming back: outlines, one filler, and 48 million missed actions](decisions/v4-coming-back.md)
 
 ## History and archives
