@@ -439,6 +439,7 @@ The subjects:
 - [Trying fences, needed nodes and the last speed work](decisions/v4-trying-fences-and-needed-nodes.md): A mirror that was taken for dead paid twice, a point in a weight, and what held
 - [Trying lists, proxies and new keys](decisions/v4-trying-lists-proxies-and-new-keys.md): Five faults, what held, and 99 of 300 in the simulator
 - [Trying long rounds, and nodes that return](decisions/v4-trying-long-rounds-and-returns.md): Nothing was lost on real nodes, and reading found a stall and four gaps
+- [Trying requests, invoices, refunds and rows](decisions/v4-trying-payments.md): A model from the manual alone, a part that a treasury paid twice, and what the manual left out
 - [Trying rents](decisions/v4-trying-rents.md): A model of days, a held rent that could not be confirmed, and rents in JSON
 - [Trying rescues and feeds as a user](decisions/v4-trying-rescues-and-feeds.md): An amendment's poll was in no feed, a folder made dead links, and what held
 - [Trying schedules](decisions/v4-trying-schedules.md): Two names with one mark destroyed a deposit, a mistyped year paid at once, and a payee can stop a short list

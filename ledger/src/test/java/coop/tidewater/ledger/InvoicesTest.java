@@ -8,6 +8,8 @@ import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.ClaimChange;
+import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
@@ -120,6 +122,26 @@ class InvoicesTest {
                         .verdict())
                 .isEqualTo(Verdict.NOT_DUE);
         assertThat(spent()).isEqualTo(30);
+    }
+
+    @Test
+    void aPartThatIsPaidBesideARefundIsNotRepeatedInTheOldForm() {
+        town.perform(ledger, 5, new Operation.ChangeClaim(TREASURY, ClaimChange.bill(SUPPLIER, "No. 7", 5, 0)));
+        town.perform(ledger, SUPPLIER, new Operation.Transfer(TREASURY, 5, "No. 7"));
+        approve(new Operation.ChangeClaim(TREASURY, ClaimChange.refund(SUPPLIER, "No. 7", 5)));
+        town.perform(ledger, SUPPLIER, new Operation.ChangeClaim(SUPPLIER, ClaimChange.bill(TREASURY, "No. 7", 60, 0)));
+        approve(new Operation.PayDebt(TREASURY, new Debt.Invoice(SUPPLIER, "No. 7", TREASURY, 0), 0, 30, false));
+        approve(new Operation.PayDebt(TREASURY, new Debt.Refund(SUPPLIER, "No. 7"), 0, 5, false));
+
+        pay(5, 30, "No. 7");
+        pay(6, 30, "No. 7");
+
+        assertThat(spent()).isEqualTo(30);
+    }
+
+    private void approve(Operation operation) {
+        town.perform(ledger, 5, operation);
+        town.perform(ledger, 6, operation);
     }
 
     private Verdict pay(long signer, long amount, String reference) {

@@ -36,7 +36,8 @@
  *
  * <ul>
  *   <li>Something is owed that has begun: It pays that, the oldest first, or gets <em>beyond claim</em>. While there is a rent or a month
- *       owed, only months count. Otherwise accepted claims come before an offered invoice.
+ *       owed, only months count. Otherwise an accepted invoice and a refund count together, and are paid in that order. An offered
+ *       invoice counts only if no refund is open.
  *   <li>A month that is not over is settled: <em>already paid</em>.
  *   <li>There is a rent: <em>not due</em>.
  *   <li>An invoice or a refund has been paid or forgiven: <em>already paid</em>.
@@ -48,6 +49,11 @@
  *
  * <p>An invoice ends when it is paid, forgiven or declined. Unless it was declined, a further payment under its name is refused. An
  * invoice that is still open can be refunded up to what is paid of it.
+ *
+ * <p>Accepting, declining and forgiving need an open claim, and otherwise get <em>no such claim</em>. So do an answer with another amount,
+ * and declining what is accepted. Accepting again, or forgiving the same total, is done and changes nothing. Forgiving a lower total gets
+ * <em>unfit change</em>. A refund of no more than before gets <em>claim exists</em>, and so does a bill whose name has an invoice or its
+ * refund on record. Forgiving more than is unpaid, or refunding more than is paid, gets <em>beyond claim</em>.
  *
  * <h2>Rents</h2>
  *
@@ -124,23 +130,26 @@
  *
  * <h2>Requests</h2>
  *
- * <p>A {@code made} over an hour after the block's time gets <em>not due</em>.
+ * <p>A {@code made} over an hour after the block's time gets <em>not due</em>. A request that counts as paid is told so instead, whatever
+ * its date.
  *
  * <ul>
  *   <li>In operation 102, a request that was made after the founding, and under version 4, is <em>dated</em>. It is paid if the payer's
  *       sort 39 has its mark and date, or sort 6 has its mark with that date or a later one. It goes into sort 39, and with a name also
- *       into sort 6, with the date 0.
+ *       into sort 6, with the date 0 if its mark is new there.
  *   <li>Any other request, and any in operation 35 or 60, is known by its terms alone. It is paid if sort 6 has its mark, or sort 39 its
  *       mark and date. It goes into sort 6 with its {@code made}, or else the block's second. If it is named like one of the payer's
  *       runs, or would be a dated one that has lapsed, it gets <em>request too old</em>.
- *   <li>A row with a reference goes into sort 6 too. It is skipped if a request with its mark is on record, and it goes to no claim.
+ *   <li>A row with a reference goes into sort 6 too, with the block's second unless a later one is there. It is skipped if a request
+ *       with its mark is on record, and it goes to no claim.
  *   <li>So that operation 60 cannot repeat it, a treasury's payment of its own claim in operation 102 goes there too, if it owes more
  *       under that name, in debts of any kind, accepted or not.
  *   <li>A request that counts as paid by another's record gets <em>claim exists</em> while something is owed under its name. Name that
  *       debt instead.
  *   <li>With a {@code code}, operation 35 pays that invoice or nothing, and leaves no record. With a secret of 0, the debtor pays
- *       whatever it owes under that reference. In operation 60 the code's debtor must be the treasury. If {@code left} is not 0, no
- *       record stops the payment, but it gets <em>no such claim</em> unless exactly that much remains under its name.
+ *       whatever it owes under that reference. In operation 60 the code's debtor must be the treasury, and its secret is ignored: it pays
+ *       what is owed under that name or nothing, and is known by its terms. If {@code left} is not 0, no record stops the payment, but it
+ *       gets <em>no such claim</em> unless exactly that much remains under its name.
  * </ul>
  *
  * <h2>What older versions lost</h2>
