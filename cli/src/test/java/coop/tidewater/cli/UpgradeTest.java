@@ -112,9 +112,9 @@ class UpgradeTest {
                 "return " + LATER + ";");
         String rules = patch(
                 "ledger/src/main/java/coop/tidewater/ledger/rules/LedgerRules.java",
-                "Outcome perform(ActingAccount signer, Action action) {",
+                "Outcome perform(ActingAccount signer, Action action, long nextFree) {",
                 """
-                Outcome perform(ActingAccount signer, Action action) {
+                Outcome perform(ActingAccount signer, Action action, long nextFree) {
                 if (block.committee().roster().version() >= %d && action.operation() instanceof Operation.Transfer large && large.amount() > 2) {
                     return Outcome.of(Verdict.INSUFFICIENT_FUNDS);
                 }
