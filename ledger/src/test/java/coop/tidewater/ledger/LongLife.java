@@ -6,6 +6,7 @@ import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.execution.Rulebook;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Fence;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
@@ -27,6 +28,8 @@ import java.util.function.Supplier;
 
 /** A town in which every kind of action is tried at random, over years. */
 final class LongLife {
+    private static final int ROUNDS_TO_A_FENCE = 25;
+
     /** All that a block is made from. */
     record Round(long timeMillis, List<Action> actions, List<Hold> holds) {
         Receipts applyTo(Ledger ledger) {
@@ -56,6 +59,7 @@ final class LongLife {
     private final Townsfolk folk;
     private final List<Supplier<List<Deed>>> pursuits = new ArrayList<>();
     private final Deque<Deed> waiting = new ArrayDeque<>();
+    private int rounds;
 
     /** It also tries the actions that only the newest version has. */
     LongLife(int version, long seed) {
@@ -137,7 +141,21 @@ final class LongLife {
                     .filter(Rulebook.of(ledger.roster())::reads)
                     .ifPresent(actions::add);
         }
+        if (++rounds % ROUNDS_TO_A_FENCE == 0
+                && !actions.isEmpty()
+                && ledger.roster().version() == Version.newest()) {
+            actions.addAll(fenceAndPaymentAfter(actions.getLast()));
+        }
         return new Round(town.nowMillis(), actions, folk.oneIn(3) ? Town.holdsOfAll(ledger) : List.of());
+    }
+
+    /** The payment is numbered below the fence. */
+    private List<Action> fenceAndPaymentAfter(Action last) {
+        long signer = last.signer();
+        long number = Fence.numberAbove(folk.account(signer).used().next());
+        return List.of(
+                town.unsigned(signer, last.key(), number, Action.NO_EXPIRY, new Fence()),
+                town.unsigned(signer, last.key(), number - 1, Action.NO_EXPIRY, new Operation.Transfer(signer, 1)));
     }
 
     private List<Deed> someDeeds() {

@@ -49,7 +49,7 @@ class LongLivesTest {
         assertThat(kindsOf(Operation.class))
                 .filteredOn(kind -> kind != Operation.LegacyAttest.class)
                 .allSatisfy(kind -> assertThat(seen).containsKey(kind.getSimpleName() + " DONE"));
-        assertThat(seen).containsKey("a co-op with a ceiling and no account");
+        assertThat(seen).containsKeys("a co-op with a ceiling and no account", "Transfer FENCED");
     }
 
     private static Stream<Class<?>> kindsOf(Class<?> type) {
