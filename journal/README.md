@@ -433,6 +433,8 @@ The subjects:
 - [The second check of version 4's promises](decisions/v4-second-check-of-the-promises.md): The speed work under faults, twins and copies, and promise 217 restored
 - [The third check of version 4's promises](decisions/v4-third-check-of-the-promises.md): A bare supermajority in hardship, tills, the council, and older clients through the upgrade
 - [Looser tests and limits](decisions/v4-looser-tests-and-limits.md): What was restored, the limits that are now ordinary tests, and a fuzzer for every type of the wire
+- [Two hours](decisions/v4-two-hours.md): Seven real nodes through the upgrade and half an hour without a quorum
+- [The last check of version 4's promises](decisions/v4-last-check-of-the-promises.md): A verdict for every promise
 - [Trying the books, the page and new keys as a user](decisions/v4-trying-as-a-user.md): Readers, shares, a flooded page, a list without a reason, and a rekeying in a stall
 - [Trying backups of shards: lost periods keep a restorable one waiting](decisions/v4-trying-backups-of-shards.md): All four restored everything, but lost periods keep a restorable one waiting
 - [Trying countersigning, panels and joining first](decisions/v4-trying-countersigning.md): Nothing was lost, and two faults cost time

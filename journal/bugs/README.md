@@ -360,6 +360,7 @@ An id such as `clients-3` names the search that found the bug. Searches of diffe
 - [attack4-1](bug-attack4-1-retired-numbers-came-back.md) Retired account numbers came back, and halted the network
 - [attack7-3](bug-attack7-3-a-retired-number-as-an-officer.md) A retired number became an officer, and the treasury's credits were stuck
 - [disasters-1](bug-disasters-1-a-copy-replaced-the-only-history.md) A rescue's advice replaced the only copy of old history
+- [A rescue from a follower](v4-a-rescue-from-a-follower.md) left a period that no node could give (open)
 - [k-1](bug-k-1-every-operator-gives-too-low-an-epoch.md) A rescue in which every operator gives too low an epoch
 - [k-2, k-7, k-4 and k-60](bug-k-2-beyond-a-third.md) Losses once over a third of the disks are gone
 - [k-3](bug-k-3-a-signed-restart-is-final.md) A restart that was signed and dropped can be revived

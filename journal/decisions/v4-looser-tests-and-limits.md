@@ -44,4 +44,4 @@ The new target `ANY_WIRE_TYPE` joins the two: 405 types, with 3,046 generated se
 
 It found one fault at once. `LineGroup.Numbers` accepted a range whose end overflows, and wrote it back cut short. No honest node makes one, since an action's number has 62 bits. It is now refused. A further 1.5 million blind changes found nothing.
 
-The other new parsers had their own searches: the port's JSON in `PortOperationTest`, outlines in `BodyOutlineTest`, and worksheets in `WorkbookLimitsTest`. `port.trace` and the marks of a founding copy are three numbers and one, and any bytes are a value.
+The other new parsers had their own searches: the port's JSON in `PortOperationTest`, outlines in `BodyOutlineTest`, and worksheets in `WorkbookLimitsTest`. The mark of a founding copy is one number, and any bytes are a value.

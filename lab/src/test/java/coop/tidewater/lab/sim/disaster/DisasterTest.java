@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DisasterTest {
     private static final int SEEDS = 64;
@@ -58,6 +59,15 @@ class DisasterTest {
     void openSeeds(long seed) {
         assertThat(Disaster.run(seed, Versions.only(Version.SECOND), _ -> {}).violations())
                 .isEmpty();
+    }
+
+    @Test
+    @Tag("long")
+    @ExpectedToFail(
+            value = "v4-a-rescue-from-a-follower: it had skipped a block",
+            withExceptions = AssertionError.class)
+    void aRescueFromAFollowersLedgerLeavesNoPeriodLacking() {
+        assertThat(Disaster.run(77001294, _ -> {}).violations()).isEmpty();
     }
 
     /** A machine is put back and declared, and before its node has signed, its data folder is put back too. */
