@@ -379,6 +379,7 @@ The subjects:
 - [886](decisions/886-one-node-of-300-on-a-starved-host.md) One node of 300, on a starved host
 - [921](decisions/921-what-the-fixes-cost.md) What the fixes cost at the peak
 - [The first figures of version 4 on a quiet machine](decisions/v4-first-figures.md): One node of 300, and four in an overload, against version 3 on a quiet machine
+- [The capacity of four nodes](decisions/v4-the-capacity-of-four-nodes.md)
 - [A load generator with room to spare](decisions/v4-generator.md): A load generator on lanes, what it costs, and what it still cannot offer; visits, slow hosts, and faults among played nodes
 - [Where the time goes, on 300 real nodes](decisions/v4-where-the-time-goes.md): 300 real nodes against the limit, phase by phase, and hosts that are throttled
 - [The last benchmarks of versions 1 and 2](decisions/v4-the-benchmarks-of-version-2.md): Beside Hiero, and the simulated attacks

@@ -62,6 +62,20 @@ block in 8 ms and then waited 3 s for the played nodes' certificate. Their one l
 writer read each page of a tree itself. Played doors refuse no retry, so nothing recovered. That ledger now has copies of those pages, decodes and fetches on other threads, and certifies ahead of its backlog.
 This cause is inferred from those runs, and [the benchmarks](../../docs/BENCHMARKS.md#a-large-state-and-starts) have the newest figures.
 
+### With the played ledger's own pages
+
+One run each, at `05bcfe97` with 0.2 GB and at `78554d0e` with 50, on such a machine. Neither collapsed, so the played ledger was the cause. The host took 199 and 55 core-seconds from them, which may explain why the larger was quicker.
+
+| | 0.2 GB | 50 GB |
+|---|---|---|
+| Receipts by the peak's end, and their p99 in ms | 2,610,504; 1,475 | 2,613,387; 1,311 |
+| By second 140, of 3,641,796 | 3,627,930; 1,442 | 3,561,066; 1,294 |
+| The node's applier in the peak, cores | 0.71 | 0.73 |
+| The end | Nothing given up, every promise kept | Ended by my time limit, without a report |
+
+With 50 GB the last ten seconds brought 132,000 receipts for 200,000, and nobody has seen why. With 0.2 GB the restart voted after 12 s and had loaded after 27, but **served only after 110 s.** That is far worse than the 32 s among 31 nodes,
+and unexamined. A played thread had no rest for 14 s.
+
 ## The return with ten million members
 
 `ReturnBenchmark` with `--member-factor 5`, among 31, one run. The node missed 47.9 million actions, and **its snapshot took 1,092 MB**, where two million members had needed 236.

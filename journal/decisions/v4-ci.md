@@ -85,3 +85,6 @@ One run at `2d5ab7fe` had about half of the 32 cores, at a load of up to 280, an
 | `FoundingTest`, `RandomSeedsTest` | They looked for words that are not printed. | The right words. |
 
 A silent peer gets a long block's time to answer `AskEpochs`, since both share one line in `Downloader`. That costs a returning node about a second more for the first try (simulated), and is left as it is.
+
+A later crowded run found two more. `.ci/release` went on waiting after its time limit, since its trap did not exit. And `FalseCongestionTest` no longer failed without the floor of what peers may pull, for a reason that was not found.
+It stays as it is. `ServeQuotaTest` now checks that floor directly, and was seen to catch its mutant. Whether the floor still earns its place in a network is open.

@@ -137,3 +137,39 @@ to load, and read a client's log before the load begins. The run without load di
 4. What are the waits of the last code with ten million members, and with liars?
 
 The last throttled host of 201 decides the first, so fewer machines cannot answer it. They are as before, for one run of each.
+
+At `05bcfe97`, real, one run each, with 1 GB of state and packets of up to 60,000 bytes. During the kill the worst tenth of the hosts kept 46% of their processors, against 38% the last time. The limit is 184 / 210 ms, as above.
+
+| p50 / p99, ms | `crashes.json` | The same at `876a4b42` | `liars.json` | Ten million members |
+|---|---|---|---|---|
+| **The wait** | **1,384 / 11,928** | 31,064 / 69,730 | **856 / 2,687** | **774 / 1,368** |
+| The time before, on other hosts | 1,491 / 12,780 | | 766 / 2,179 | 905 / 1,573 |
+| in the mempool | 146 / 9,309 | 8,493 / given up | 74 / 645 | 70 / 230 |
+| ordering | 721 / 7,764 | 2,562 / 24,957 | 468 / 1,245 | 462 / 788 |
+| applying | 8 / 2,904 | 12 / 9,065 | 53 / 987 | 8 / 808 |
+| certifying | 448 / 2,919 | 1,931 / 18,020 | 168 / 628 | 132 / 354 |
+| answering | 22 / 567 | 53 / 1,687 | 9 / 227 | 20 / 174 |
+| Cores of the median and the busiest node | 1.88; 2.55 | 2.00; 2.46 | 2.01; 2.81 | 2.09; 2.69 |
+| Given up | 0 | 7,941 | 0 | 0 |
+| The final checks | **All eight ended, and passed** | Cut short | Cut short | Cut short |
+
+| `crashes.json`, seconds | Receipts a second | A round, and its wait for the last source, ms | The worst second's p99 | Machines idle, %: the better 90%, and the worst tenth |
+|---|---|---|---|---|
+| 20 to 29, healthy | 40,000 | 115; 3 | 1,343 | |
+| 30 to 36, after the kill | 0 to 9,000 | 1,100; 900 | 11,796 | 45; 15 |
+| 48 to 55, with 201 up | 40,000 to 65,000 | 413 to 647; 185 to 422 | 4,521 | |
+| 59 to 66, as the 99 start | 0 to 24,000 | up to 4,750; 4,520 | 17,170 | 28; 11 |
+| 100 to 115, 60 paused | 23,000 to 60,000 | 139 to 204; under 10 | 4,816 | |
+| 136 to 150, 60 slowed | 37,000 to 43,000 | 122 to 158; under 22 | 2,097 | |
+
+### What stands in the way
+
+1. **The freeze was not cured.** We expected 2 to 3 s from one real process, and the simulator gave a p99 of 2,392 ms. Rounds now crawl after the kill where they stood still, but receipts are as late. The simulator's hosts are still too kind, and
+   one starved node beside played peers is not a dozen of them that wait for each other.
+2. **A second freeze came when the 99 started,** and it makes the worst seconds. Each starting node shares its machine with another, so it may be this layout's doing, or the links that 99 nodes open at once. It was not examined.
+   The run before had none there. Nor is it known whether one of the changes in between brought it.
+3. **The pause and the slowing are nearly mended:** rounds stayed under 210 ms in both. The slowing was inflicted 11 s late in both versions' runs, so only 14 of its 20 s fell into the peak.
+4. **Returning nodes catch up slowly.** A tenth of all nodes were over 100 blocks behind from second 84 to 140, and again later.
+5. **`liars.json` now misses its 2.5 s,** which it had met. One run on other hosts cannot tell a regression from the hosts. The clients' machines were full for 2 s of it, and a bottleneck in version 3's run.
+
+All of these come back to a node's cost: it needs two cores, and the worst hosts leave it about that. The machines cost 720 core-hours, of which 90 went into packing the logs at the end.
