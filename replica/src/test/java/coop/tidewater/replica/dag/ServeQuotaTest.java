@@ -38,7 +38,8 @@ class ServeQuotaTest {
             node.pass(Tuning.SWEEP_MILLIS);
             node.link.sweep(missesItsEchoes);
             for (int seat = 0; seat < SEATS; seat++) {
-                quota.sawPayload(seat, (long) (payloadShare * linkBytesPerSecond * Tuning.SWEEP_MILLIS / 1_000 / SEATS));
+                quota.sawPayload(
+                        seat, (long) (payloadShare * linkBytesPerSecond * Tuning.SWEEP_MILLIS / 1_000 / SEATS));
             }
             quota.sweep();
             for (long asked = 0; asked < linkBytesPerSecond * Tuning.SWEEP_MILLIS / 1_000; asked += EVENT_BYTES) {
