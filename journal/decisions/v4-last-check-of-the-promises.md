@@ -169,3 +169,5 @@ I did not run those tests myself. The whole CI of the day, on a crowded machine,
 | 260 | `MirrorNoticesTest` |
 | 41 | `OperatorsTest` |
 | 32, 33, 39, 48, 50 to 52, 62, 69, 74, 87, 93, 94, 107, 108, 111, 112, 114, 115, 117 to 120, 130 to 132, 267 to 271, 273 to 280, 284, 285, 287 to 292, 297, 299, 300, 307 to 318, 340 to 342, 350 to 352, 365, 367 to 369, 375 to 377, 379 to 381, 383, 393, 394, 396, 397, 403, 405, 410, 412, 420, 423 to 425, 430 to 433 | Those that the list names beside each |
+
+Afterwards one line of `Gossip` [was put back as it had been](../bugs/bug-v4-a-later-inventory-failed-two-simulations.md). Only CI has run with that.

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DisasterTest {
     private static final int SEEDS = 64;
@@ -63,10 +62,7 @@ class DisasterTest {
 
     @Test
     @Tag("long")
-    @ExpectedToFail(
-            value = "v4-a-rescue-from-a-follower: it had skipped a block",
-            withExceptions = AssertionError.class)
-    void aRescueFromAFollowersLedgerLeavesNoPeriodLacking() {
+    void seed77001294BreaksNoPromise() {
         assertThat(Disaster.run(77001294, _ -> {}).violations()).isEmpty();
     }
 
