@@ -10,7 +10,7 @@
 
 **Not settled.** Node 3's events could still make blocks 253 to 262, and nothing uses them. Whether `commons_history_lost` counted the period was not looked at. Neither the product nor the simulator's demand was changed.
 
-**Test.** `DisasterTest.seed77001294BreaksNoPromise` is expected to fail. A change of the replica may make that seed pass without mending anything, and the story should then be scripted.
+**Test.** `DisasterTest.seed77001294BreaksNoPromise` runs that seed.
 
 **The seed no longer shows it.** A change of when inventories are sent gave that seed another story, and it passes. Nothing was mended. Run it at `5ab7e900` to see the fault.
 So this bug is open and has no expected failure, until its case is scripted.
