@@ -592,6 +592,7 @@ An id such as `clients-3` names the search that found the bug. Searches of diffe
 - [A treasury's paid key got 402](bug-v4-a-treasurys-paid-key-got-402.md)
 - [Weights as people write them were refused](bug-v4-weights-as-people-write-them.md)
 - [A treasury's old terms paid a debt of another kind](bug-v4-old-terms-paid-another-kind-of-debt.md)
+- [The port became slow](bug-v4-the-port-became-slow.md)
 - [A later inventory failed two simulations](bug-v4-a-later-inventory-failed-two-simulations.md)
 - [Rs.500 weighed half a rupee](bug-v4-a-point-after-a-currency.md)
 - [The page went on saying what had stopped being true](v4-notices-that-outlived-their-facts.md)

@@ -88,3 +88,5 @@ A silent peer gets a long block's time to answer `AskEpochs`, since both share o
 
 A later crowded run found two more. `.ci/release` went on waiting after its time limit, since its trap did not exit. And `FalseCongestionTest` no longer failed without the floor of what peers may pull, for a reason that was not found.
 It stays as it is. `ServeQuotaTest` now checks that floor directly, and was seen to catch its mutant. Whether the floor still earns its place in a network is open.
+
+`.ci/release` also reached its 600 s in a whole run with nothing else on the machine, three commands before the manual's end. That run was a fifth slower throughout. The limit stays, and its commands now get the priority of the other checks' nodes where that is allowed.
