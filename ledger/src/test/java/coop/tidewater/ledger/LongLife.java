@@ -8,6 +8,8 @@ import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Fence;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.block.Block;
+import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Hold;
@@ -32,6 +34,13 @@ final class LongLife {
 
     /** All that a block is made from. */
     record Round(long timeMillis, List<Action> actions, List<Hold> holds) {
+        static Round of(Block block) {
+            BlockBody body = BlockBody.of(block);
+            List<Action> actions =
+                    body.entries().stream().map(BlockBody.Entry::action).toList();
+            return new Round(block.header().timeMillis(), actions, body.holds());
+        }
+
         Receipts applyTo(Ledger ledger) {
             BlockHeader last = ledger.applied();
             var event = new CheckedEvent(Hash.ZERO, last.nextEpoch(), 0, actions, List.of(), holds);
@@ -61,20 +70,20 @@ final class LongLife {
     private final Deque<Deed> waiting = new ArrayDeque<>();
     private int rounds;
 
-    /** It also tries the actions that only the newest version has. */
+    /** It also tries the actions that came with version 4. */
     LongLife(int version, long seed) {
         this(townIn(version), seed);
+        pursueSchedulesAndSeats();
+    }
+
+    void pursueSchedulesAndSeats() {
         var schedules = new RandomSchedules(folk.random, ledger, folk::someone, folk::amount, new ArrayList<>());
         pursue(6, () -> ofSchedules(schedules));
         pursue(1, new RandomAccountDeeds(folk)::ofSeat);
     }
 
-    /** Half of the leaps of a new town's clock let delays and polls end, and half are stalls. */
     private static Town townIn(int version) {
-        if (version == Version.newest()) {
-            return new Town().withLongestGap(Duration.ofDays(10));
-        }
-        return version == Version.SECOND ? Town.real(version) : Town.inVersion(version);
+        return version == Version.THIRD ? Town.inVersion(version) : RecordedLives.townIn(version);
     }
 
     LongLife(Town town, long seed) {
@@ -143,7 +152,7 @@ final class LongLife {
         }
         if (++rounds % ROUNDS_TO_A_FENCE == 0
                 && !actions.isEmpty()
-                && ledger.roster().version() == Version.newest()) {
+                && ledger.roster().version() >= Version.FOURTH) {
             actions.addAll(fenceAndPaymentAfter(actions.getLast()));
         }
         return new Round(town.nowMillis(), actions, folk.oneIn(3) ? Town.holdsOfAll(ledger) : List.of());

@@ -1,5 +1,7 @@
 package coop.tidewater.ledger;
 
+import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.protocol.wire.MalformedException;
@@ -7,8 +9,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.tukaani.xz.XZInputStream;
 
@@ -21,13 +25,18 @@ final class RecordedLives {
 
     private RecordedLives() {}
 
-    /** FILE FIRST_SEED SEEDS BLOCKS VERSION */
+    /** FILE FIRST_SEED SEEDS BLOCKS VERSION [UPGRADED_TO], or FILE alone for the {@link BugsOfVersion4}. */
     public static void main(String[] arguments) throws IOException {
-        long first = Long.parseLong(arguments[1]);
-        List<List<Step>> lives = LongStream.range(first, first + Long.parseLong(arguments[2]))
-                .parallel()
-                .mapToObj(seed -> record(seed, Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4])))
-                .toList();
+        List<List<Step>> lives = arguments.length == 1
+                ? BugsOfVersion4.ALL.stream().map(RecordedLives::record).toList()
+                : LongStream.range(0, Long.parseLong(arguments[2]))
+                        .parallel()
+                        .mapToObj(seed -> record(
+                                Long.parseLong(arguments[1]) + seed,
+                                Integer.parseInt(arguments[3]),
+                                Integer.parseInt(arguments[4]),
+                                Integer.parseInt(arguments[arguments.length - 1])))
+                        .toList();
         var out = new Encoder()
                 .list(
                         lives,
@@ -36,20 +45,52 @@ final class RecordedLives {
         Files.write(Path.of(arguments[0]), out.toBytes());
     }
 
+    /** From version 4 on, half of the leaps of a life's clock let delays and polls end, and half are stalls. */
+    static Town townIn(int version) {
+        return version < Version.FOURTH
+                ? Town.real(version)
+                : Town.real(version).withLongestGap(Duration.ofDays(10));
+    }
+
     /** A life ends early where that release halts. */
-    private static List<Step> record(long seed, int blocks, int version) {
-        var life = new LongLife(Town.real(version), seed);
+    private static List<Step> record(long seed, int blocks, int version, int upgradedTo) {
+        var life = new LongLife(townIn(version), seed);
+        if (upgradedTo >= Version.FOURTH) {
+            life.pursueSchedulesAndSeats();
+        }
         var steps = new ArrayList<Step>();
         try {
             while (steps.size() < blocks) {
-                LongLife.Round round = life.nextRound();
-                round.applyTo(life.ledger);
-                steps.add(new Step(round, markOfNewest(life.ledger)));
+                if (steps.size() >= blocks / 3
+                        && steps.size() % 50 == 0
+                        && life.ledger.roster().version() < upgradedTo) {
+                    life.propose(new Change.Upgrade(upgradedTo, 0));
+                }
+                steps.add(stepOf(life.nextRound(), life.ledger));
             }
         } catch (MalformedException halted) {
             System.out.println("seed " + seed + " halts after block " + steps.size() + ": " + halted.getMessage());
         }
+        System.out.println(
+                "seed " + seed + " ends in version " + life.ledger.roster().version());
         return steps;
+    }
+
+    private static List<Step> record(Consumer<BugsOfVersion4> bug) {
+        var life = new BugsOfVersion4() {};
+        life.beginIn(Version.FOURTH);
+        bug.accept(life);
+        Ledger twin = life.town.open();
+        return LongStream.rangeClosed(1, life.ledger.applied().height())
+                .mapToObj(
+                        height -> life.ledger.blocks(height, 1, Long.MAX_VALUE).getFirst())
+                .map(block -> stepOf(LongLife.Round.of(block), twin))
+                .toList();
+    }
+
+    private static Step stepOf(LongLife.Round round, Ledger ledger) {
+        round.applyTo(ledger);
+        return new Step(round, markOfNewest(ledger));
     }
 
     static List<List<Step>> read(Path file) throws IOException {
