@@ -62,7 +62,7 @@ final class DebtLife {
         this.town = switch (version) {
             case Version.FIRST -> Town.inVersion(version, past::recordOf);
             // None of its leaps in time is a stall.
-            case Version.FOURTH -> new Town().withLongestGap(Duration.ofMillis(END_MILLIS));
+            case Version.FOURTH -> Town.real(version).withLongestGap(Duration.ofMillis(END_MILLIS));
             default -> Town.inVersion(version);
         };
         this.ledger = town.open();

@@ -391,8 +391,8 @@ final class LedgerBenchmark {
     /** The first block of version 4 takes this much longer. */
     private void upgrade() {
         BlockHeader last = ledger.applied();
-        var block =
-                new BlockContext(ledger.genesis(), ledger.committee(), last, last.timeMillis(), VersionEnds.NONE, true);
+        var block = new BlockContext(
+                ledger.genesis(), ledger.committee(), last, last.timeMillis(), VersionEnds.NONE, Version.THIRD);
         long cpuBefore = processCpuNanos();
         long start = System.nanoTime();
         new LedgerRules(ledger.books().state(), block).begin();

@@ -58,9 +58,10 @@ class LongLivesTest {
                 : Stream.of(type);
     }
 
-    /** Every other one begins in version 2, and its operators try to upgrade it from the middle on. */
+    /** Every other one begins in version 2 and every fourth in 4, and their operators try to upgrade them from the middle on. */
     private void live(long seed) {
-        var life = new LongLife(seed % 2 == 0 ? Version.newest() : Version.SECOND, seed);
+        var life =
+                new LongLife(seed % 2 == 1 ? Version.SECOND : seed % 4 == 2 ? Version.FOURTH : Version.newest(), seed);
         Ledger ledger = life.ledger;
         Ledger follower = life.town.open();
         for (int height = 1; height <= BLOCKS; height++) {

@@ -108,14 +108,14 @@ final class Town {
         this.genesis = found(founding, 4, Genesis.Discipline.STANDARD);
     }
 
-    /** One that is founded in that version of the protocol. An earlier one runs its frozen rules, until it is {@linkplain #upgrade upgraded}. */
+    /** One that is founded in that version of the protocol. One before the fourth runs its frozen rules, until it is {@linkplain #upgrade upgraded}. */
     static Town inVersion(int version) {
         return inVersion(version, (_, member) -> member);
     }
 
     /** @param past gives each member's record, by its number, what it is founded with */
     static Town inVersion(int version, BiFunction<Long, Account, Account> past) {
-        return named(version < Version.newest() ? "Demo" : "town", version, past);
+        return named(version < Version.FOURTH ? "Demo" : "town", version, past);
     }
 
     /** Even in an earlier version it is not as `commons up` founds one, so time that passes without blocks is a stall. */
@@ -480,6 +480,13 @@ final class Town {
                 Hash.ZERO,
                 Optional.empty());
         return new LedgerRules(
-                records, new BlockContext(genesis, Committee.of(genesis), last, nowMillis(), VersionEnds.NONE, false));
+                records,
+                new BlockContext(
+                        genesis,
+                        Committee.of(genesis),
+                        last,
+                        nowMillis(),
+                        VersionEnds.NONE,
+                        genesis.roster().version()));
     }
 }

@@ -23,7 +23,7 @@ class VersionSwitchTest {
     private static final Operation REMOVAL = new Operation.Expel(Town.COMMONS, 3, false, true);
 
     @ParameterizedTest
-    @ValueSource(ints = {Version.THIRD, Version.FOURTH})
+    @ValueSource(ints = {Version.THIRD, Version.FOURTH, Version.FIFTH})
     void theBlockThatEnactsAnUpgradeKeepsItsRulesToItsEndAndTheNextHasTheNewOnes(int version) {
         Town town = Town.inVersion(Version.SECOND);
         Ledger ledger = town.open();
@@ -80,6 +80,15 @@ class VersionSwitchTest {
     }
 
     @Test
+    void norDoesOneThatGoesFromVersion4To5() {
+        Town town = Town.inVersion(Version.FOURTH);
+        Ledger ledger = town.open();
+
+        assertThat(town.vote(ledger, new Change.Upgrade(Version.FIFTH, 0))).isEqualTo(Verdict.DONE);
+        assertThat(town.order(ledger).size()).isZero();
+    }
+
+    @Test
     void aNodeThatIsStartedBetweenTheVoteAndTheFirstBlockConvertsOnceToo() {
         Town town = Town.inVersion(Version.THIRD);
         var disk = town.founded.copy();
@@ -94,11 +103,12 @@ class VersionSwitchTest {
         }
     }
 
-    @Test
-    void aNetworkThatIsFoundedInVersion4ConvertsNothing() {
-        Town town = new Town();
+    @ParameterizedTest
+    @ValueSource(ints = {Version.FOURTH, Version.FIFTH})
+    void aNetworkThatIsFoundedUnderTheLiveRulesConvertsNothing(int version) {
+        Town town = Town.inVersion(version);
 
-        assertThat(town.genesis.roster().version()).isEqualTo(Version.FOURTH);
+        assertThat(town.genesis.roster().version()).isEqualTo(version);
         assertThat(town.order(town.open()).size()).isZero();
     }
 }

@@ -15,7 +15,10 @@ public final class Version {
     /** Its rules and the second's are frozen, and run only until a network has voted for a later one. */
     public static final int THIRD = 3;
 
+    /** The live rules serve it and every later one, and differ between them only by {@linkplain Mend mends}. */
     public static final int FOURTH = 4;
+
+    public static final int FIFTH = 5;
 
     private Version() {}
 
@@ -26,7 +29,7 @@ public final class Version {
 
     /** Networks are founded in it. A method, so that no other class has the number compiled into it. */
     public static int newest() {
-        return 4;
+        return 5;
     }
 
     /** Whether its blocks are only read and verified, and no longer made or run by a node. */

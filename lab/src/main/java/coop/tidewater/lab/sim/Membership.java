@@ -30,10 +30,12 @@ record Membership(int founders, Genesis.Discipline discipline, List<Motion> moti
         this(founders, discipline, motions, Version.oldest());
     }
 
-    /** As a real network is founded, unless this one is to be upgraded. */
-    Membership inTheNewestVersion() {
-        boolean upgrades = motions.stream().anyMatch(motion -> motion.kind() == Kind.UPGRADE);
-        return upgrades ? this : new Membership(founders, discipline, motions, Version.newest());
+    boolean isUpgraded() {
+        return motions.stream().anyMatch(motion -> motion.kind() == Kind.UPGRADE);
+    }
+
+    Membership foundedIn(int version) {
+        return new Membership(founders, discipline, motions, version);
     }
 
     Membership with(List<Motion> more) {

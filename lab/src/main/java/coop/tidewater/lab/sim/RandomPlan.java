@@ -6,6 +6,7 @@ import coop.tidewater.lab.sim.net.Topology;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.lab.workload.Population;
 import coop.tidewater.lab.workload.Workload;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.state.Governance;
 import coop.tidewater.replica.host.Pace;
 import java.util.ArrayList;
@@ -40,8 +41,11 @@ final class RandomPlan {
         HARD,
         /** With {@link RandomPacing}, {@link RandomUpkeep} and archives. */
         PACED,
-        /** With {@link RandomHoards} and bad disks for shards, in the newest version. */
+        /** With {@link RandomHoards} and bad disks for shards, in version 4. */
         HOARDING,
+        /** With {@link RandomLag}. */
+        LAGGING,
+        /** In the newest version, or on the way to it. */
         NEWEST
     }
 
@@ -123,7 +127,7 @@ final class RandomPlan {
             badShardDisks(new Dice(new SplittableRandom(seed * 31 + 23).split()), faulty, endMicros)
                     .ifPresent(faultWindows::add);
         }
-        if (edition == Edition.NEWEST) {
+        if (edition.compareTo(Edition.LAGGING) >= 0) {
             faultWindows.addAll(new RandomLag(new Dice(new SplittableRandom(seed * 31 + 27).split()), nodes, endMicros)
                     .draw());
         }
@@ -140,13 +144,24 @@ final class RandomPlan {
                 0,
                 dice.chance(0.2) ? 0.5 : 0,
                 founded(
+                        seed,
                         edition,
                         lies.membership(liars, nodes > Governance.MIN_SEATS && 3 * faulty < nodes - 1)
                                 .with(isPaced ? upkeep.motions(liars) : List.of())));
     }
 
-    private static Membership founded(Edition edition, Membership drawn) {
-        return edition.compareTo(Edition.HOARDING) >= 0 ? drawn.inTheNewestVersion() : drawn;
+    private static Membership founded(long seed, Edition edition, Membership drawn) {
+        if (edition != Edition.NEWEST) {
+            return edition.compareTo(Edition.HOARDING) < 0 || drawn.isUpgraded()
+                    ? drawn
+                    : drawn.foundedIn(Version.FOURTH);
+        }
+        if (!drawn.isUpgraded()) {
+            return drawn.foundedIn(Version.newest());
+        }
+        return new SplittableRandom(seed * 31 + 29).split().nextBoolean()
+                ? drawn.foundedIn(Version.newest() - 1)
+                : drawn;
     }
 
     /** Any number of disks may be full. A rotten one counts among the faulty. */

@@ -199,7 +199,7 @@ public final class BlockMaker {
                 begun,
                 timeMillis,
                 past.withBlock(version, timeMillis).ends(),
-                version > past.newest());
+                past.newest());
     }
 
     private long blockMillisAt(long roundMillis) {

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 
-/** The newest version's rules. */
+/** The rules of version 4 and of every later one. */
 final class LiveRulebook implements Rulebook {
     @Override
     public boolean reads(Action action) {

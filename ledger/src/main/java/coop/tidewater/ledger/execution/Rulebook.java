@@ -12,7 +12,7 @@ import coop.tidewater.protocol.roster.Roster;
 import java.util.List;
 import java.util.Optional;
 
-/** All that one version of the protocol decides about actions. Nothing else in the ledger asks which version a block has. Any thread may use it. */
+/** All that one version of the protocol decides about actions. Beyond it, rules ask only for their version's mends. Any thread may use it. */
 public interface Rulebook {
     /** Supplies those of earlier versions. The module {@code migrate} has them, and is found as a service, since it depends on this one. */
     interface Frozen {

@@ -24,14 +24,7 @@ public sealed interface Motion {
 
     /** Whether it leaves the keys and the board as they are. */
     static boolean isOfMandate(Motion motion) {
-        return motion instanceof Grant
-                || motion instanceof Cancel
-                || motion instanceof Pay
-                || motion instanceof PayDebt
-                || motion instanceof OfClaim
-                || motion instanceof OfRent
-                || motion instanceof OfEscrow
-                || motion instanceof OfBylaws;
+        return motion instanceof Grant || motion instanceof Cancel || motion instanceof CarriedOut;
     }
 
     /** Whether both would have the same paid, however each spells it. */
@@ -79,6 +72,9 @@ public sealed interface Motion {
             default -> throw new MalformedException("there is no motion of kind " + kind);
         };
     }
+
+    /** It changes no access. The action that carries it does the deed once the quorum is there, so a plain vote for it is refused. */
+    sealed interface CarriedOut extends Motion {}
 
     /**
      * Takes the voter's votes back.
@@ -153,8 +149,8 @@ public sealed interface Motion {
         }
     }
 
-    /** A treasury's invoice. It changes no access: the action that carries it pays it. */
-    record Pay(long recipient, long amount, String reference) implements Motion {
+    /** A treasury's invoice. */
+    record Pay(long recipient, long amount, String reference) implements CarriedOut {
         @Override
         public void encode(Encoder out) {
             out.octet(8).varint(recipient).varint(amount).text(reference);
@@ -162,7 +158,7 @@ public sealed interface Motion {
     }
 
     /** The same for so much of one debt, while just that much is paid of it. */
-    record PayDebt(Debt debt, long paid, long amount) implements Motion {
+    record PayDebt(Debt debt, long paid, long amount) implements CarriedOut {
         @Override
         public void encode(Encoder out) {
             debt.encode(out.octet(12));
@@ -170,8 +166,8 @@ public sealed interface Motion {
         }
     }
 
-    /** What a treasury concedes of a claim. Like {@link Pay}, it is done by the action that carries it. */
-    record OfClaim(ClaimChange change) implements Motion {
+    /** What a treasury concedes of a claim. */
+    record OfClaim(ClaimChange change) implements CarriedOut {
         @Override
         public void encode(Encoder out) {
             change.encode(out.octet(9));
@@ -179,7 +175,7 @@ public sealed interface Motion {
     }
 
     /** The same for the terms of a rent. */
-    record OfRent(RentChange change) implements Motion {
+    record OfRent(RentChange change) implements CarriedOut {
         @Override
         public void encode(Encoder out) {
             change.encode(out.octet(13));
@@ -187,15 +183,15 @@ public sealed interface Motion {
     }
 
     /** The same for held credits. */
-    record OfEscrow(Escrow.Payout payout) implements Motion {
+    record OfEscrow(Escrow.Payout payout) implements CarriedOut {
         @Override
         public void encode(Encoder out) {
             payout.encode(out.octet(14));
         }
     }
 
-    /** Who elects a treasury's officers, if anybody does. It too is done by the action that carries it. */
-    record OfBylaws(Optional<Bylaws> bylaws) implements Motion {
+    /** Who elects a treasury's officers, if anybody does. */
+    record OfBylaws(Optional<Bylaws> bylaws) implements CarriedOut {
         @Override
         public void encode(Encoder out) {
             Bylaws.encodeIfAny(bylaws, out.octet(10));

@@ -2,6 +2,7 @@ package coop.tidewater.protocol.roster;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.protocol.Mends;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
@@ -37,6 +38,10 @@ public final class Roster {
         var out = new Encoder().text("commons/roster/1");
         encode(out);
         this.hash = Hash.of(out);
+    }
+
+    public Mends mends() {
+        return new Mends(version);
     }
 
     /** The least count that is more than two thirds of {@code size}. */

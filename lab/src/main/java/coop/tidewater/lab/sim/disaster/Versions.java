@@ -11,9 +11,14 @@ import java.util.SplittableRandom;
  */
 record Versions(int founding, int last, SplittableRandom random) {
     static Versions drawnFrom(long seed) {
+        return drawnUpTo(Version.newest(), seed);
+    }
+
+    /** As that seed drew them while that version was the newest. A seed that a test names keeps its story so. */
+    static Versions drawnUpTo(int newest, long seed) {
         var random = new SplittableRandom(~seed);
-        int founding = random.nextInt(Version.oldest(), Version.newest() + 1);
-        return new Versions(founding, random.nextInt(4) == 0 ? founding : Version.newest(), random);
+        int founding = random.nextInt(Version.oldest(), newest + 1);
+        return new Versions(founding, random.nextInt(4) == 0 ? founding : newest, random);
     }
 
     static Versions only(int version) {

@@ -25,10 +25,10 @@ class DisasterTest {
         for (long first = 1; first <= SEEDS; first += AT_ONCE) {
             for (Disaster.Result result : LongStream.range(first, first + AT_ONCE)
                     .parallel()
-                    .mapToObj(seed -> Disaster.run(seed, _ -> {}))
+                    .mapToObj(seed -> upToVersion4(seed))
                     .toList()) {
                 assertThat(result.violations())
-                        .as("./commons sim --disasters --seeds 1 --verbose --first-seed " + result.seed())
+                        .as("seed %d, drawn up to version 4", result.seed())
                         .isEmpty();
                 happened.addAll(result.counts().keySet());
             }
@@ -51,6 +51,31 @@ class DisasterTest {
                         "upgrades_from_3_to_4");
     }
 
+    @Test
+    @Tag("long")
+    void norDoesOneThatReachesVersion5() {
+        List<Disaster.Result> results = LongStream.iterate(SEEDS + 1, seed -> seed + 1)
+                .filter(seed -> Versions.drawnFrom(seed).founding() >= Version.FOURTH)
+                .filter(seed -> Versions.drawnFrom(seed).last() == Version.FIFTH)
+                .limit(12)
+                .boxed()
+                .toList()
+                .parallelStream()
+                .map(seed -> Disaster.run(seed, _ -> {}))
+                .toList();
+
+        assertThat(results)
+                .allSatisfy(result -> assertThat(result.violations())
+                        .as("./commons sim --disasters --seeds 1 --verbose --first-seed " + result.seed())
+                        .isEmpty());
+        assertThat(results.stream().flatMap(result -> result.counts().keySet().stream()))
+                .contains("founded_in_version_5", "upgrades_from_4_to_5");
+    }
+
+    private static Disaster.Result upToVersion4(long seed) {
+        return Disaster.run(seed, Versions.drawnUpTo(Version.FOURTH, seed), _ -> {});
+    }
+
     /** Each has failed, under version 2. */
     @ParameterizedTest
     @Tag("long")
@@ -63,13 +88,13 @@ class DisasterTest {
     @Test
     @Tag("long")
     void seed77001294BreaksNoPromise() {
-        assertThat(Disaster.run(77001294, _ -> {}).violations()).isEmpty();
+        assertThat(upToVersion4(77001294).violations()).isEmpty();
     }
 
     /** A machine is put back and declared, and before its node has signed, its data folder is put back too. */
     @Test
     void aDeclaredRollbackOutlastsTheDataFolder() {
-        Disaster.Result result = Disaster.run(73000092, _ -> {});
+        Disaster.Result result = upToVersion4(73000092);
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts()).containsKeys("power_lost_and_machine_restored", "power_lost_and_data_restored");
@@ -82,7 +107,7 @@ class DisasterTest {
     void aCoderWaitsForTheSeatsInSimulatedTime() {
         assertThat(LongStream.of(42000097, 42000146, 42100054, 42100078, 42100114, 42300063, 42300091)
                         .parallel()
-                        .mapToObj(seed -> Disaster.run(seed, _ -> {}))
+                        .mapToObj(seed -> upToVersion4(seed))
                         .toList())
                 .allSatisfy(result -> assertThat(result.violations()).isEmpty())
                 .anySatisfy(result -> assertThat(result.counts()).containsKey("waits_for_the_seats"));

@@ -8,6 +8,8 @@ import coop.tidewater.ledger.rules.payments.ClaimBook;
 import coop.tidewater.ledger.rules.payments.RentBook;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.Mend;
+import coop.tidewater.protocol.Mends;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Electorate;
@@ -40,9 +42,18 @@ public final class AccessRules {
     private final Wards wards;
     private final ClaimBook claims;
     private final RentBook rents;
+    private final Mends mends;
     private int settled;
 
-    public AccessRules(Records records, Trees trees, Meter meter, Electorate electorate, Wards wards, RentBook rents) {
+    public AccessRules(
+            Records records,
+            Trees trees,
+            Meter meter,
+            Electorate electorate,
+            Wards wards,
+            RentBook rents,
+            Mends mends) {
+        this.mends = mends;
         this.rents = rents;
         this.claims = rents.claims();
         this.lists = new AccessLists(trees, claims);
@@ -124,6 +135,9 @@ public final class AccessRules {
     }
 
     public Verdict vote(ActingAccount signer, long ward, Motion motion) {
+        if (motion instanceof Motion.CarriedOut && mends.has(Mend.PLAIN_VOTE_ON_HELD_CREDITS)) {
+            return Verdict.UNFIT_CHANGE;
+        }
         // Or whoever gets that number later would be paid, or could pay or read.
         if ((motion instanceof Motion.Grant(Mandate.Monthly rent)
                         && records.accounts().get(rent.recipient()).isEmpty())
