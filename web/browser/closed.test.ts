@@ -13,6 +13,7 @@ import {
   salted,
   strandedBy,
   toHex,
+  type WholePost,
 } from "../src/index.ts";
 import type { Person } from "./person.ts";
 import { Resident, type Town, test } from "./town.ts";
@@ -247,6 +248,55 @@ test("a grant that another member made up is believed neither of a third key nor
   await expect(bens.posts).toContainText("Founded");
   await bens.press("Leave");
   await expect(bens.dialog).toContainText("last member");
+});
+
+test("nobody leaves while the only other reader is being recovered, unless they insist", async ({ town }) => {
+  const [ann, ben, cy] = [await town.enrol(), await town.enrol(), await town.enrol()];
+  const space = await ben.does({ kind: "createClosedSpace", name: "Yard", showsPast: false });
+  await admit(ben, space, ann);
+  await posts(ben, space, "Together");
+  await ann.names([ben, cy], 86_400n);
+  const newKey = await provePossession(SigningKey.generate(), ann.account);
+  for (const guardian of [ben, cy]) await guardian.does({ kind: "recover", account: ann.account, newKey });
+  await town.network.settle();
+
+  const bens = await visit(ben, space);
+  await bens.press("Leave");
+  await bens.confirm();
+
+  await expect(bens.dialog).toContainText("no heir yet");
+  await expect(bens.dialog.getByLabel("Leave even if the others then cannot open all posts")).toBeVisible();
+});
+
+test("a made-up grant answers no request, and a true one is not sent again", async ({ town }) => {
+  const [ann, ben, cy] = [await town.enrol(), await town.enrol(), await town.enrol()];
+  const space = await ann.does({ kind: "createClosedSpace", name: "Annals", showsPast: true });
+  await posts(ann, space, "Founded");
+  const read = async () => {
+    await town.network.settle();
+    return (await ann.client.read(queries.space(space))).value?.secrecy;
+  };
+  const epoch = (await read())?.keyEpoch as bigint;
+  const founded = (await ann.client.read(queries.newestPost(space))).value as WholePost;
+  for (const guest of [ben, cy]) await admit(ann, space, guest);
+  const cys = new ClosedSpace(cy, space);
+  await cys.open(founded);
+  await cys.tend();
+  const grant: KeyNote = { kind: "grant", device: cy.key.publicKey, epochs: [epoch], secrets: new Uint8Array(80) };
+  await ben.does({
+    kind: "post",
+    space,
+    body: salted(KeyNote.encode(grant)),
+    seal: { purpose: "key exchange", turn: 0n },
+  });
+  await read();
+
+  await new ClosedSpace(ann, space).tend();
+  const answered = await read();
+  await new ClosedSpace(ann, space).tend();
+
+  expect((await cys.open(founded)).legibility).toBe("readable");
+  expect((await read())?.newestNote).toBe(answered?.newestNote);
 });
 
 async function successorOf(old: Resident, town: Town) {

@@ -1,20 +1,5 @@
 /** What a change of the member's own keys means for all their closed spaces and sealed references. */
-import {
-  ClosedSpace,
-  empowers,
-  equal,
-  handOver,
-  handOverForGood,
-  hasKey,
-  type KeyChange,
-  keeps,
-  pause,
-  type Signer,
-  type Stranded,
-  strandedBy,
-  takeOver,
-  toHex,
-} from "../src/index.ts";
+import { ClosedSpace, empowers, equal, handOver, keeps, pause, type Signer, takeOver, toHex } from "../src/index.ts";
 import type { Session } from "./session.ts";
 
 let retryMillis = 2_000;
@@ -30,24 +15,6 @@ export async function handOverTo(session: Session, key: Uint8Array, give = handO
 export async function handOverToMembers(session: Session, space: bigint): Promise<void> {
   if (await canOpenSpaces(session))
     await new ClosedSpace(session.member, space, session.connection.once).handOverToMembers();
-}
-
-/**
- * For before a change of the member's keys. It gives a new key all that this device can read, and every key that stays if this one leaves.
- * Then it says what only another key that leaves can open.
- */
-export async function prepareFor(
-  session: Session,
-  { leaving, staying }: KeyChange,
-  present: readonly Uint8Array[],
-): Promise<Stranded | undefined> {
-  const isOwn = (key: Uint8Array) => equal(key, session.key.publicKey);
-  for (const key of staying)
-    if (leaving.some(isOwn) || !hasKey({ keys: present }, key)) await handOverTo(session, key, handOverForGood);
-  const others = leaving.filter((key) => !isOwn(key));
-  if (others.length === 0) return undefined;
-  const readers = (await canOpenSpaces(session)) ? staying : staying.filter((key) => !isOwn(key));
-  return strandedBy(session.member, { leaving: others, staying: readers }, session.connection.once);
 }
 
 /** Says whether that key opened anything which this device lacked. The account's other keys are then given it too. */

@@ -1,15 +1,36 @@
 /** What a change of an account's keys means for its closed spaces and sealed references, which open only for the keys that they were given to. */
-import type { KeyChange } from "./access.ts";
+import { hasKey, type KeyChange } from "./access.ts";
 import { ClosedSpace } from "./closed/closed-space.ts";
 import type { Signer } from "./crypto.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
 import { handOverReferences, strandedReferences } from "./references.ts";
+import { equal } from "./wire.ts";
 
 export interface Stranded {
   /** Closed spaces, some of whose posts would open no more. */
   readonly spaces: readonly bigint[];
   readonly references: number;
+}
+
+/**
+ * For before any change of keys. It gives a new key all that the member's can read, and every key that stays if the member's leaves. Then it
+ * says what only another key that leaves can open. Go on only if that is nothing.
+ * @param present the account's keys before the change
+ */
+export async function prepareFor(
+  member: Member,
+  { leaving, staying }: KeyChange,
+  present: readonly Uint8Array[],
+  trying: Trying = {},
+): Promise<Stranded | undefined> {
+  const isOwn = (key: Uint8Array) => equal(key, member.key.publicKey);
+  const canOpen = crypto.subtle !== undefined && (await member.key.openingSecret?.()) !== undefined;
+  for (const key of canOpen ? staying : [])
+    if (leaving.some(isOwn) || !hasKey({ keys: present }, key)) await handOverForGood(member, key, trying);
+  const others = leaving.filter((key) => !isOwn(key));
+  if (others.length === 0) return undefined;
+  return strandedBy(member, { leaving: others, staying: staying.filter((key) => canOpen || !isOwn(key)) }, trying);
 }
 
 /**
@@ -20,7 +41,7 @@ export async function handOver(member: Member, key: Uint8Array, trying: Trying =
   await passOn(member, key, (space) => space.handOver(key), trying);
 }
 
-/** The same for before a change of keys. It believes no note about what the other has, so a repeat sends a space's secrets again. */
+/** The same for before a change of keys. It believes only the grants that it has verified. */
 export async function handOverForGood(member: Member, key: Uint8Array, trying: Trying = {}): Promise<void> {
   await passOn(member, key, (space) => space.handOverForGood(key), trying);
 }

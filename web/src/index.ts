@@ -77,7 +77,7 @@ export { type FurtherColumns, invitationsAsCsv, statementAsCsv, statementAsOfx }
 export { pause, type Trying } from "./failover.ts";
 export { cursorAfter, type Following, feed } from "./feed.ts";
 export { type AccessChange, type Forecast, forecast, forecastFrom } from "./forecast.ts";
-export { handOver, handOverForGood, type Stranded, strandedBy, takeOver } from "./hand-over.ts";
+export { handOver, handOverForGood, prepareFor, type Stranded, strandedBy, takeOver } from "./hand-over.ts";
 export { changeOf, type Line, LinePage, pageOf, walkPage } from "./lines.ts";
 export {
   acceptInvitation,

@@ -10,6 +10,7 @@ import { SigningKey } from "../src/crypto.ts";
 import type { Member } from "../src/member.ts";
 import { NoAnswer, type Reason, Setback } from "../src/setback.ts";
 import type { WholePost } from "../src/state.ts";
+import { toHex } from "../src/wire.ts";
 
 const own = { account: 7n, key: SigningKey.generate() } as unknown as Member;
 const envelopes = new Envelopes(new Uint8Array(32), 1n);
@@ -89,4 +90,16 @@ test("whoever seals for a large space sees that another member's key has left", 
   others.pop();
 
   assert.equal(await renewal.isSound(after, epoch), false);
+});
+
+/** `SealedPostVectorsTest` demands the same bytes of the Java library. */
+test("a grant follows from its secrets alone, so that whoever has them can verify it", async () => {
+  const device = new SigningKey(new Uint8Array(32)).publicKey;
+
+  const grant = await envelopes.newGrant(device, new Map([[9n, new Uint8Array(16)]]));
+
+  assert.equal(
+    toHex(grant.secrets),
+    "b8662fab077be2bceb7d21e35e9de90c0fa0cb0cbe477e4ca4907fe587ffd028e2856fbd45aa7f7bfa108678fce582e0a1f1fdfccf5b9e0422d0af09fc3e8a30",
+  );
 });

@@ -10,10 +10,10 @@ import {
   type KeyChange,
   keeps,
   type Motion,
+  prepareFor,
   type Stranded,
 } from "../../src/index.ts";
 import { motionOf, surprisesOf, timingOf, whyRefused } from "../access-words.ts";
-import { prepareFor } from "../closed-spaces.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import type { Session } from "../session.ts";
 import {
@@ -62,7 +62,7 @@ async function refuseToLose(session: Session, keys: KeyChange, before: Access, l
   const isNothingToGive =
     keys.staying.every((key) => hasKey(before, key)) && hasKey({ keys: keys.staying }, session.key.publicKey);
   if (loss.value === "accepted" && isNothingToGive) return;
-  const fault = await prepareFor(session, keys, before.keys).then(
+  const fault = await prepareFor(session.member, keys, before.keys, session.connection.once).then(
     (stranded) => stranded && strandedWords(stranded, keys.leaving),
     (error) =>
       `Nothing was changed, since your keys might then not open all your closed spaces and sealed references. ${complaint(error)} Try again later.`,

@@ -168,14 +168,15 @@ export class ClosedSpace {
     const { secrecy } = await this.#view.space();
     const given = this.#log.withoutTheUnavailable();
     const heir = { account: this.member.account, key };
-    const held = await given.addressedTo(secrecy, heir);
+    const held = await given.givenTo(secrecy, heir);
     await this.#passOn(given, secrecy, heir, held);
   }
 
-  /** The same for before a change of keys. Any member can write that the other has a secret, so it gives them all, at each call. */
+  /** The same for before a change of keys. It believes only the grants that it has verified. */
   async handOverForGood(key: Uint8Array): Promise<void> {
     const { secrecy } = await this.#view.space();
-    await this.#passOn(this.#log.withoutTheUnavailable(), secrecy, { account: this.member.account, key }, new Set());
+    const given = this.#log.withoutTheUnavailable();
+    await this.#passOn(given, secrecy, { account: this.member.account, key }, await given.grantedTo(secrecy, key));
   }
 
   /**
@@ -191,28 +192,50 @@ export class ClosedSpace {
   }
 
   /**
-   * For before the account leaves, since it answers no request afterwards. It gives other members the secrets that they may have, whatever the notes say.
-   * If no node gives some note, it hands over the rest, and then throws.
+   * For before the account leaves, since it answers no request afterwards. It gives other members the secrets that they may have. It hands over
+   * what it can, and then throws unless each such secret has an heir that surely opens it.
    */
   async handOverToMembers(): Promise<void> {
     if (!(await this.#view.hasOwn(this.#own))) return;
     const { secrecy } = await this.#view.space();
     const given = this.#log.withoutTheUnavailable();
     const keepers = new Map(epochsAmong(await given.back(secrecy, Infinity)).map((epoch) => [epoch, 0]));
+    const awaited = new Set<bigint>();
     for (const member of await this.#view.members()) {
       const owed = member === this.member.account ? [] : await given.owedTo(member, secrecy, [...keepers.keys()]);
-      if (owed.length === 0) continue;
-      for (const heir of await this.#view.holdersOf([member])) {
-        // The grant before may have ended the key epoch.
-        await this.#grant(given, (await this.#view.space()).secrecy, heir, owed, () => this.#isMember(heir));
-      }
+      for (const epoch of owed) awaited.add(epoch);
+      if (owed.length === 0 || !(await this.#bequeath(given, member, owed))) continue;
       for (const epoch of owed) {
         const count = (keepers.get(epoch) ?? 0) + 1;
         if (count === KEEPERS) keepers.delete(epoch);
         else keepers.set(epoch, count);
       }
     }
+    const opened = await given.secretsOf(secrecy, [...awaited]);
+    const others = (await this.#view.holdersOf([this.member.account])).filter((each) => !isHolder(this.#own)(each));
+    const elsewhere = await this.#addressedToAny(
+      others.map(({ key }) => key),
+      given,
+      secrecy,
+    );
     given.requireAllGiven();
+    if ([...opened.keys()].some((epoch) => keepers.get(epoch) === 0))
+      throw new Error("some posts have no heir yet: all others who may read them are locked, or wait for a new key");
+    if (elsewhere.some((epoch) => awaited.has(epoch) && !opened.has(epoch)))
+      throw new Error("some posts open only on another device of this account, which must hand them over first");
+  }
+
+  /** Says whether that member can be counted on to keep them. */
+  async #bequeath(given: KeyLog, member: bigint, epochs: bigint[]): Promise<boolean> {
+    const heirs = await this.#view.holdersOf([member]);
+    for (const heir of heirs) {
+      // The grant before may have ended the key epoch.
+      const { secrecy } = await this.#view.space();
+      const held = await given.grantedTo(secrecy, heir.key);
+      const lacking = epochs.filter((epoch) => !held.has(epoch));
+      await this.#grant(given, secrecy, heir, lacking, () => this.#isMember(heir));
+    }
+    return (await this.#view.heirsIn(member)).some((sure) => heirs.some(isHolder(sure)));
   }
 
   async #passOn(given: KeyLog, secrecy: Secrecy, heir: Holder, held: ReadonlySet<bigint>): Promise<boolean> {
@@ -229,16 +252,19 @@ export class ClosedSpace {
   async isStrandedBy({ leaving, staying }: KeyChange): Promise<boolean> {
     const { secrecy } = await this.#view.space();
     const log = this.#log.withoutTheUnavailable();
-    const addressedTo = async (keys: readonly Uint8Array[]) => {
-      const epochs = [];
-      for (const key of keys) epochs.push(...(await log.addressedTo(secrecy, { account: this.member.account, key })));
-      return epochs;
-    };
-    const atStake = await addressedTo(leaving);
+    const atStake = await this.#addressedToAny(leaving, log, secrecy);
     const opened = (await this.member.key.openingSecret?.()) ? await log.secretsOf(secrecy, atStake) : new Map();
-    const kept = new Set(staying.some((key) => equal(key, this.#own.key)) ? atStake : await addressedTo(staying));
+    const kept = new Set(staying.some((key) => equal(key, this.#own.key)) ? atStake : []);
+    for (const key of opened.size > kept.size ? staying : [])
+      for (const epoch of await log.grantedTo(secrecy, key)) kept.add(epoch);
     log.requireAllGiven();
     return atStake.some((epoch) => !opened.has(epoch) || !kept.has(epoch));
+  }
+
+  async #addressedToAny(keys: readonly Uint8Array[], log: KeyLog, secrecy: Secrecy): Promise<bigint[]> {
+    const epochs = [];
+    for (const key of keys) epochs.push(...(await log.addressedTo(secrecy, { account: this.member.account, key })));
+    return epochs;
   }
 
   get number(): bigint {
@@ -284,10 +310,11 @@ export class ClosedSpace {
     }
   }
 
-  /** What each device has lately asked for, and not been granted since. */
+  /** What each device has lately asked for, and not surely been granted since. */
   async #openAsks(secrecy: Secrecy): Promise<Ask[]> {
     const open = new Map<string, Ask>();
-    for (const { post, note } of (await this.#log.withoutTheUnavailable().back(secrecy)).toReversed()) {
+    const notes = this.#log.withoutTheUnavailable();
+    for (const { post, note } of (await notes.back(secrecy)).toReversed()) {
       if (note?.kind === "ask") {
         const name = `${note.asker.account} ${toHex(note.asker.key)}`;
         const epochs = new Set([...(open.get(name)?.epochs ?? []), ...note.epochs.filter((epoch) => epoch < post)]);
@@ -295,7 +322,8 @@ export class ClosedSpace {
       }
       if (note?.kind !== "grant") continue;
       for (const { asker, epochs } of open.values()) {
-        if (equal(asker.key, note.device)) for (const epoch of note.epochs) epochs.delete(epoch);
+        if (equal(asker.key, note.device) && (await notes.isTrue(secrecy, note)))
+          for (const epoch of note.epochs) epochs.delete(epoch);
       }
     }
     return [...open.values()];

@@ -3,6 +3,7 @@ import { bytes, type Codec, concat, decode, equal, Malformed, record, text, vari
 import { derivedFrom, type KeyPair, recipientOf, seal } from "./hpke.ts";
 import {
   deviceOf,
+  type Grant,
   type Group,
   Head,
   type Holder,
@@ -32,8 +33,8 @@ export function parse<T>(codec: Codec<T>, written: Uint8Array | undefined): T | 
 }
 
 /** One member's unusable key must not keep the others from theirs. */
-const wrap = async (recipient: Uint8Array, context: Uint8Array, secrets: Uint8Array) =>
-  (await seal(recipient, context, secrets)) ?? new Uint8Array(WRAP_BYTES);
+const wrap = async (recipient: Uint8Array, context: Uint8Array, secrets: Uint8Array, seed?: Uint8Array) =>
+  (await seal(recipient, context, secrets, seed)) ?? new Uint8Array(WRAP_BYTES);
 
 const newSecret = () => crypto.getRandomValues(new Uint8Array(SECRET_BYTES));
 
@@ -95,9 +96,12 @@ export class Envelopes {
     return this.#signed({ ...head, wraps, pastSecrets, signature: UNSIGNED }, turn, key);
   }
 
-  async newGrant(device: Uint8Array, secrets: Secrets): Promise<KeyNote> {
+  /** The ephemeral key follows from the secrets, which are random. So whoever has them can seal them again, and nobody else. */
+  async newGrant(device: Uint8Array, secrets: Secrets): Promise<Grant> {
     const head = { kind: "grant", device, epochs: [...secrets.keys()] } as const;
-    return { ...head, secrets: await wrap(recipientOf(device), this.#contextOf(head), concat(...secrets.values())) };
+    const [context, plain] = [this.#contextOf(head), concat(...secrets.values())];
+    const seed = labelledHash("commons/closed/grant/1", this.#place, context, plain);
+    return { ...head, secrets: await wrap(recipientOf(device), context, plain, seed) };
   }
 
   /** The note's own secret, from the wrap in that place. */

@@ -37,16 +37,20 @@ export function recipientOf(device: Uint8Array): Uint8Array {
   }
 }
 
-/** Nothing if the recipient is a point of small order, which is nobody's key. */
+/**
+ * Nothing if the recipient is a point of small order, which is nobody's key.
+ * @param ekm the seed of the ephemeral key: secret, and never used for another recipient, context or text
+ */
 export async function seal(
   recipient: Uint8Array,
   info: Uint8Array,
   plain: Uint8Array,
+  ekm?: Uint8Array,
 ): Promise<Uint8Array | undefined> {
   const suite = await cipherSuite();
   return suite.kem
     .deserializePublicKey(recipient)
-    .then((recipientPublicKey) => suite.seal({ recipientPublicKey, info }, plain))
+    .then((recipientPublicKey) => suite.seal({ recipientPublicKey, info, ...(ekm && { ekm }) }, plain))
     .then(
       ({ enc, ct }) => concat(new Uint8Array(enc), new Uint8Array(ct)),
       () => undefined,

@@ -4,7 +4,16 @@ import type { Secrecy } from "../state.ts";
 import { equal } from "../wire.ts";
 import { type Envelopes, parse, type Secrets } from "./envelopes.ts";
 import { pairOfDevice } from "./hpke.ts";
-import { deviceOf, type Group, type Holder, isDevice, type KeyEpoch, KeyNote, placeOf } from "./key-note.ts";
+import {
+  deviceOf,
+  type Grant,
+  type Group,
+  type Holder,
+  isDevice,
+  type KeyEpoch,
+  KeyNote,
+  placeOf,
+} from "./key-note.ts";
 import type { SpaceView } from "./space-view.ts";
 
 /** So far back members look for requests. */
@@ -19,6 +28,9 @@ interface Entry {
 
 export const epochsAmong = (notes: readonly Entry[]) =>
   notes.filter(({ note }) => note?.kind === "epoch").map(({ post }) => post);
+
+const grantsAmong = (notes: readonly Entry[], device: Uint8Array) =>
+  notes.flatMap(({ note }) => (note?.kind === "grant" && equal(note.device, device) ? [note] : []));
 
 /** A space's key notes, and the secrets that one device can draw from them. It keeps nothing that the ledger and the key would not give again. */
 export class KeyLog {
@@ -106,12 +118,44 @@ export class KeyLog {
     return owed;
   }
 
-  /** The key epochs whose secrets the notes say were given to that device. */
+  /** Whether this device can tell that the grant gives what it says. That takes all its secrets. */
+  async isTrue(secrecy: Secrecy, grant: Grant): Promise<boolean> {
+    const secrets = new Map<bigint, Uint8Array>();
+    for (const epoch of grant.epochs) {
+      const secret = await this.secretOf(secrecy, epoch);
+      if (!secret || secrets.has(epoch)) return false;
+      secrets.set(epoch, secret);
+    }
+    return equal((await this.envelopes.newGrant(grant.device, secrets)).secrets, grant.secrets);
+  }
+
+  /** The key epochs whose secrets that key surely opens. */
+  async grantedTo(secrecy: Secrecy, device: Uint8Array): Promise<Set<bigint>> {
+    const notes = await this.back(secrecy, Infinity);
+    // A post outside the chain is not asked for, since its refusal would fail the hand-over.
+    const [epochs, granted] = [new Set(epochsAmong(notes)), new Set<bigint>()];
+    for (const grant of grantsAmong(notes, device)) {
+      if (grant.epochs.every((epoch) => epochs.has(epoch)) && (await this.isTrue(secrecy, grant)))
+        for (const epoch of grant.epochs) granted.add(epoch);
+    }
+    return granted;
+  }
+
+  /** Those, and the ones that its groups were given. If a group's maker has cheated it, it asks. */
+  async givenTo(secrecy: Secrecy, holder: Holder): Promise<Set<bigint>> {
+    return this.#withThoseOfItsGroups(secrecy, holder, await this.grantedTo(secrecy, holder.key));
+  }
+
+  /** The key epochs whose secrets any note says were given to that device. */
   async addressedTo(secrecy: Secrecy, holder: Holder): Promise<Set<bigint>> {
-    const given = new Set<bigint>();
+    const claimed = grantsAmong(await this.back(secrecy, Infinity), holder.key).flatMap(({ epochs }) => epochs);
+    return this.#withThoseOfItsGroups(secrecy, holder, claimed);
+  }
+
+  async #withThoseOfItsGroups(secrecy: Secrecy, holder: Holder, granted: Iterable<bigint>): Promise<Set<bigint>> {
+    const given = new Set(granted);
     // A note passes on only earlier secrets, so one pass from the newest finds all.
     for (const { post, note } of await this.back(secrecy, Infinity)) {
-      if (note?.kind === "grant" && equal(note.device, holder.key)) for (const epoch of note.epochs) given.add(epoch);
       if (note?.kind !== "epoch") continue;
       if ((await this.groupOf(post, holder.account))?.devices.some(isDevice(deviceOf(holder)))) given.add(post);
       if (given.has(post)) for (const epoch of note.past) given.add(epoch);

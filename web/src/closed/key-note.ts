@@ -46,6 +46,7 @@ export const KeyNote = union({
 });
 export type KeyNote = Decoded<typeof KeyNote>;
 export type Group = Extract<KeyNote, { kind: "group" }>;
+export type Grant = Extract<KeyNote, { kind: "grant" }>;
 export type KeyEpoch = Extract<KeyNote, { kind: "epoch" }>;
 
 export const accountsIn = ({ devices }: Group) => [...new Set(devices.map(({ account }) => account))];

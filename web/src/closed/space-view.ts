@@ -1,4 +1,4 @@
-import { accessOf, keeps } from "../access.ts";
+import { accessOf, awaitsKey, isLocked, keeps } from "../access.ts";
 import type { Client } from "../client.ts";
 import type { Trying } from "../failover.ts";
 import { entriesOf } from "../lists.ts";
@@ -61,6 +61,13 @@ export class SpaceView {
       const access = value && accessOf(value, time);
       return access?.keys.filter((key) => keeps(access, key)).map((key) => ({ account, key })) ?? [];
     });
+  }
+
+  /** A member's keys that somebody holds, and that no vote puts in doubt. */
+  async heirsIn(account: bigint): Promise<Holder[]> {
+    const { value, time } = await this.client.read(queries.card(account), this.trying);
+    const access = value && accessOf(value, time);
+    return access && !isLocked(access) && !awaitsKey(access) ? this.membersAmong([account]) : [];
   }
 
   async #inBulk<T, R>(

@@ -170,6 +170,73 @@ class HandingOverTest {
     }
 
     @Test
+    void aRoutineHandOverBelievesNoMadeUpGrant() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            postBeforeBobJoins("", network);
+            network.succeeds("key new phone");
+            addWithoutItsPosts("phone", network);
+            bobMakesUpAGrant("phone", network);
+
+            network.succeeds("key hand-over --as alice");
+
+            keepOnly("phone", network);
+            assertThat(network.succeeds("space read 1 --as phone")).contains("minutes");
+        }
+    }
+
+    @Test
+    void norDoesAMadeUpGrantAnswerARequest() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            postBeforeBobJoins(" --show-past", network);
+            network.succeeds("space invite 1 carol --as alice");
+            network.succeeds("space join 1 --as carol");
+            assertThat(network.succeeds("space read 1 --as carol")).contains("locked");
+            bobMakesUpAGrant("carol", network);
+
+            network.succeeds("space keys --as alice");
+
+            assertThat(network.succeeds("space read 1 --as carol")).contains("minutes");
+        }
+    }
+
+    @Test
+    void nobodyLeavesFromADeviceThatLacksWhatAnotherOfTheirsOpens() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            postBeforeBobJoins(" --show-past", network);
+            network.succeeds("key new phone");
+            addWithoutItsPosts("phone", network);
+
+            assertThat(network.fails("space leave 1 --as phone")).contains("NOT left", "another device");
+
+            network.succeeds("key hand-over --as alice");
+            network.succeeds("space leave 1 --as phone");
+            keepOnly("bob", network);
+            assertThat(network.succeeds("space read 1 --as bob")).contains("minutes");
+        }
+    }
+
+    /** The rotation is signed after the hand-over, and the payment comes before it is sent. */
+    @Test
+    void whatIsSealedDuringARotationIsTakenOverAtItsEnd() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            Wallet wallet = network.wallet();
+            network.succeeds("key new phone");
+            network.succeeds("key hand-over --to phone --as alice");
+            network.succeeds("pay alice 5 --reference Plumber --as bob");
+            try (var client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {
+                var rotation = new Operation.RotateKey(wallet.keyFor(0, "phone"));
+                new Outbox(client, wallet.path())
+                        .perform(Intention.of(0, wallet.key("alice").secret(), rotation));
+            }
+
+            network.succeeds("key rotate phone --as alice");
+
+            keepOnly("phone", network);
+            assertThat(network.succeeds("statement phone")).contains("Plumber");
+        }
+    }
+
+    @Test
     void theLastMemberIsToldThatLeavingGivesUpAllPosts() throws IOException {
         try (var network = new SmallNetwork(folder)) {
             postBeforeBobJoins("", network);

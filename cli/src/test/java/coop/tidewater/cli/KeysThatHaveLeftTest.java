@@ -8,11 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Others can remove a key that has handed nothing over. What only it opens is lost no sooner than the key itself. */
 @Timeout(300)
@@ -134,6 +137,72 @@ class KeysThatHaveLeftTest {
         assertThat(network.succeeds("space read 2 --as next"))
                 .contains("together")
                 .doesNotContain("before");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"bob", "bob carol"})
+    void nobodyLeavesWhileTheOnlyOtherReaderIsBeingRecovered(String voters) throws IOException {
+        network.succeeds("space create Yard --closed --as bob");
+        admit("alice", "bob");
+        network.succeeds("space post 2 together --as bob");
+        network.succeeds("access guardians bob carol --delay 86400 --as alice");
+        putAway("alice");
+        String vote = "access recover next --for " + alice + " --as ";
+        List.of(voters.split(" ")).forEach(guardian -> network.succeeds(vote + guardian));
+
+        assertThat(network.fails("space leave 2 --as bob")).contains("NOT left", "no heir yet");
+
+        if (!voters.contains("carol")) {
+            network.succeeds(vote + "carol");
+        }
+        waitOutTheDelay();
+        network.succeeds("key link next " + alice);
+        network.succeeds("space leave 2 --as bob");
+        assertThat(network.succeeds("space read 2 --as next")).contains("together");
+    }
+
+    @Test
+    void oneMemberWhoCanKeepThePostsIsEnough() throws IOException {
+        network.succeeds("space create Yard --closed --as bob");
+        admit("alice", "bob");
+        admit("carol", "bob");
+        network.succeeds("space post 2 together --as bob");
+        network.succeeds("access guardians bob carol --delay 86400 --as alice");
+        putAway("alice");
+        recover();
+
+        network.succeeds("space leave 2 --as bob");
+
+        waitOutTheDelay();
+        network.succeeds("key link next " + alice);
+        network.succeeds("space read 2 --as next");
+        network.succeeds("space keys --as carol");
+        assertThat(network.succeeds("space read 2 --as next")).contains("together");
+    }
+
+    @Test
+    void aKeyIsNotSignedAwayBeforeItHasHandedOver() throws IOException {
+        String rotate = "key rotate next --sign-only --as alice";
+        assertThat(network.fails(rotate)).contains("NOT replaced", "some posts of space 1, 1 of your sealed");
+
+        network.succeeds("key hand-over --to next --as alice");
+        Files.writeString(folder.resolve("rotate"), network.succeeds(rotate));
+        putAway("alice");
+        network.succeeds("send @rotate");
+
+        network.succeeds("key link next " + alice);
+        assertThatNextAloneReadsAll();
+    }
+
+    @Test
+    void norIsALeavingSignedThatLeavesANewcomerWithoutThePast() {
+        network.succeeds("space create Annals --closed --show-past --as alice");
+        network.succeeds("space post 2 founded --as alice");
+        admit("bob", "alice");
+        String leave = "space leave 2 --sign-only --as alice";
+
+        assertThat(network.fails(leave)).contains("NOT left");
+        network.succeeds(leave + " --leave-behind");
     }
 
     private void admit(String guest, String admin) {

@@ -2,23 +2,23 @@ package coop.tidewater.cli.member;
 
 import coop.tidewater.cli.options.Acting;
 import coop.tidewater.cli.user.CommandException;
+import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
-import coop.tidewater.cli.user.Words;
 import coop.tidewater.client.Cards;
 import coop.tidewater.client.KeyChange;
-import coop.tidewater.client.SealedReferences;
-import coop.tidewater.client.closed.ClosedSpace;
+import coop.tidewater.client.closed.Succession;
+import coop.tidewater.client.closed.Succession.Stranded;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.crypto.PublicKey;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
@@ -37,51 +37,38 @@ final class HandOver {
     private boolean leavesBehind;
 
     /**
-     * Gives a new key all that the signer's can read, and every key that stays if the signer's leaves. It fails if that cannot be done, or if
-     * only another key that leaves opens something.
+     * It fails unless the keys that stay surely open all that those which leave do. With --sign-only it only checks that.
      *
      * @param change gives the account's keys afterwards
      * @param deed as in "the key was NOT removed"
      */
     void prepare(Acting acting, Session session, UnaryOperator<List<PublicKey>> change, String deed) {
         Wallet.Key key = acting.key();
-        PublicKey own = key.secret().publicKey();
-        List<PublicKey> before = acting.sends() ? keysBeside(own, session, acting.signersAccount()) : List.of();
+        List<PublicKey> before = keysBeside(key.secret().publicKey(), session, acting.signersAccount());
         if (before.isEmpty()) {
-            if (acting.sends()) {
-                warnOfRemoval(acting, session, acting.signersAccount(), change);
-            }
+            warnOfRemoval(acting, session, acting.signersAccount(), change);
             return;
         }
         List<PublicKey> staying = change.apply(before);
-        boolean isHandedOver = true;
-        for (PublicKey heir : staying) {
-            if (!staying.contains(own) || !before.contains(heir)) {
-                isHandedOver &= session.handOver(key, heir, true);
-            }
-        }
+        var keys = new KeyChange(
+                before.stream().filter(Predicate.not(staying::contains)).toList(), staying);
+        Succession succession = session.succession(key, acting.sends());
+        var found = new AtomicReference<>(Stranded.NOTHING);
+        boolean isKnown = session.keepKeys(
+                () -> found.set(acting.sends() ? succession.prepareFor(keys, before) : succession.strandedBy(keys)));
         if (leavesBehind) {
             return;
         }
         String refusal = "the key was NOT " + deed + ", since ";
-        String unsure = refusal + "some of what you can read might be lost."
-                + " Repeat the command later or with another --node." + WAY_OUT;
-        if (!isHandedOver) {
-            throw new CommandException(unsure);
+        if (!isKnown) {
+            throw new CommandException(refusal + "some of what you can read might be lost."
+                    + " Repeat the command later or with another --node." + WAY_OUT);
         }
-        List<PublicKey> others = before.stream()
-                .filter(Predicate.not(staying::contains).and(Predicate.not(own::equals)))
-                .toList();
-        try {
-            List<String> lost = others.isEmpty() ? List.of() : stranded(session, key, new KeyChange(others, staying));
-            if (!lost.isEmpty()) {
-                throw new CommandException(refusal + "no key that stays opens " + String.join(", ", lost)
-                        + ". First run 'commons key hand-over' with the key that leaves or another that opens them, or open the page on its device."
-                        + WAY_OUT);
-            }
-        } catch (CompletionException e) {
-            acting.home().warn(Words.explain(e));
-            throw new CommandException(unsure);
+        if (!found.get().equals(Stranded.NOTHING)) {
+            throw new CommandException(refusal + "no key that stays opens " + wordsFor(found.get())
+                    + ". First run 'commons key hand-over" + (acting.sends() ? "" : " --to KEY")
+                    + "' with the key that leaves or another that opens them, or open the page on its device."
+                    + WAY_OUT);
         }
     }
 
@@ -100,18 +87,26 @@ final class HandOver {
     }
 
     /** From the named key, and from the account's others in the folder. Says whether that key now reads all that they could. */
-    static boolean takeOver(Wallet wallet, Session session, Wallet.Key key, Optional<Wallet.Key> named) {
+    static boolean takeOver(Home home, Session session, Wallet.Key key, Optional<Wallet.Key> named) {
         Optional<Long> account = Optional.of(session.accountOf(key));
-        Stream<Wallet.Key> linked =
-                wallet.soundKeys().stream().filter(other -> other.account().equals(account));
+        Stream<Wallet.Key> linked = home.wallet().soundKeys().stream()
+                .filter(other -> other.account().equals(account));
         Set<PublicKey> seen = new HashSet<>(Set.of(key.secret().publicKey()));
         boolean isDone = true;
         for (Wallet.Key former : Stream.concat(named.stream(), linked).toList()) {
             if (seen.add(former.secret().publicKey())) {
-                isDone &= session.takeOver(key, former);
+                isDone &= takeOver(home, session, key, former);
             }
         }
         return isDone;
+    }
+
+    /** It tells the user what that has gained. */
+    static boolean takeOver(Home home, Session session, Wallet.Key key, Wallet.Key former) {
+        return session.keepKeys(() -> home.say(
+                session.succession(key, true).takeOver(former.secret())
+                        ? "The key " + key.name() + " now reads all that " + former.name() + " could."
+                        : "The key " + former.name() + " opens nothing that " + key.name() + " lacks."));
     }
 
     /**
@@ -127,19 +122,11 @@ final class HandOver {
                 .orElse(List.of());
     }
 
-    private static List<String> stranded(Session session, Wallet.Key key, KeyChange change) {
-        long account = session.accountOf(key);
-        session.client().readAs(account, key.secret());
-        var lost = new ArrayList<String>();
-        for (long space : ClosedSpace.allOf(session.client(), account)) {
-            if (session.closedSpace(space, key, false).isStrandedBy(change)) {
-                lost.add("some posts of space " + space);
-            }
-        }
-        long references = new SealedReferences(session.client(), account).strandedBy(change);
-        if (references > 0) {
-            lost.add(references + " of your sealed references");
-        }
-        return lost;
+    private static String wordsFor(Stranded stranded) {
+        return Stream.concat(
+                        stranded.spaces().stream().map(space -> "some posts of space " + space),
+                        Stream.of(stranded.references() + " of your sealed references")
+                                .filter(_ -> stranded.references() > 0))
+                .collect(Collectors.joining(", "));
     }
 }

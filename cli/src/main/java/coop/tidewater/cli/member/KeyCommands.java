@@ -8,13 +8,13 @@ import coop.tidewater.cli.user.Session;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Member;
+import coop.tidewater.client.closed.Succession;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
-import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +82,7 @@ public final class KeyCommands {
                     .join();
             wallet.link(wallet.key(name), member.account());
             online.home().say("The key " + name + " speaks for " + AccountName.of(member.account()) + ".");
-            if (!HandOver.takeOver(wallet, session, wallet.key(name), Optional.empty())) {
+            if (!HandOver.takeOver(online.home(), session, wallet.key(name), Optional.empty())) {
                 online.home().warn("keep the account's earlier keys until 'commons key hand-over' has succeeded");
             }
         }
@@ -139,21 +139,21 @@ public final class KeyCommands {
         Wallet.Key key = acting.key();
         long account = acting.signersAccount();
         Optional<Wallet.Key> named = Optional.ofNullable(former).map(wallet::key);
-        var heirs = new LinkedHashSet<PublicKey>();
-        if (successor != null) {
-            heirs.add(wallet.keyFor(account, successor).key());
-        }
+        Optional<PublicKey> next = Optional.ofNullable(successor)
+                .map(name -> wallet.keyFor(account, name).key());
         try (Session session = acting.open()) {
             Access access = session.access(account);
             if (!access.empowers(key.secret().publicKey())) {
                 throw new CommandException("this key cannot act for the account now. Keep it, and once another can, run"
                         + " 'commons key hand-over --from " + key.name() + "' with that one");
             }
-            access.keys().stream().filter(access::keeps).forEach(heirs::add);
-            heirs.remove(key.secret().publicKey());
-            boolean isDone = HandOver.takeOver(wallet, session, key, named);
-            for (PublicKey heir : heirs) {
-                isDone &= session.handOver(key, heir, !access.keeps(heir));
+            boolean isDone = HandOver.takeOver(acting.home(), session, key, named);
+            Succession succession = session.succession(key, true);
+            isDone &= session.keepKeys(() -> next.ifPresent(succession::handOverForGood));
+            for (PublicKey heir : access.keys()) {
+                if (access.keeps(heir) && !heir.equals(key.secret().publicKey())) {
+                    isDone &= session.keepKeys(() -> succession.handOver(heir));
+                }
             }
             if (!isDone) {
                 throw new CommandException("not all was handed over. Repeat the command later or with another --node");

@@ -8,6 +8,7 @@ import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.PublicKey;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 
 /**
@@ -17,9 +18,8 @@ import java.util.concurrent.CompletionException;
  */
 record Rotation(Acting acting, String name, NewKey next, HandOver handOver) {
     void perform() throws IOException {
-        long account = acting.signersAccount();
         try {
-            acting.perform(this::prepare, _ -> acting.linkIfHere(name, account));
+            acting.perform(this::prepare, _ -> finish());
         } catch (CompletionException failure) {
             if (!acting.sends() || !LedgerException.isDenial(failure)) {
                 throw failure;
@@ -30,7 +30,20 @@ record Rotation(Acting acting, String name, NewKey next, HandOver handOver) {
                 }
             }
             acting.home().say("Your key is replaced already. Only the new one may read the receipt.");
-            acting.linkIfHere(name, account);
+            finish();
+        }
+    }
+
+    /** Whatever was sealed between the hand-over and the rotation opens only for the old key. */
+    private void finish() throws IOException {
+        acting.linkIfHere(name, acting.signersAccount());
+        if (acting.wallet().hasKey(name)) {
+            acting.followUp(session -> {
+                HandOver.takeOver(acting.home(), session, acting.wallet().key(name), acting.key());
+                return Optional.empty();
+            });
+        } else {
+            acting.home().warn(HandOver.KEEP_THE_KEY);
         }
     }
 

@@ -89,12 +89,12 @@ public final class SpaceCommands {
                     boolean leavesBehind)
             throws IOException {
         acting.perform(session -> {
-            if (acting.sends() && !session.handOverToMembers(acting.key(), space) && !leavesBehind) {
+            if (!session.handOverToMembers(acting.key(), space, acting.sends()) && !leavesBehind) {
                 throw new CommandException(
                         "you have NOT left, since posts that only you open might be lost to the others."
                                 + " Repeat the command later or with another --node. If it cannot wait, add --leave-behind");
             }
-            if (acting.sends() && !leavesBehind && session.isLastReader(acting.key(), space)) {
+            if (!leavesBehind && session.isLastReader(acting.key(), space)) {
                 throw new CommandException(
                         "you have NOT left, since you are this closed space's last member, and all its posts"
                                 + " would be lost for good. Let somebody join first, or add --leave-behind");

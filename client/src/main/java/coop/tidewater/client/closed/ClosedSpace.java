@@ -25,6 +25,7 @@ import coop.tidewater.protocol.state.Secrecy;
 import coop.tidewater.protocol.state.Space;
 import coop.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -207,17 +209,19 @@ public final class ClosedSpace {
         Secrecy secrecy = secrecy();
         KeyLog given = log.withoutTheUnavailable();
         var heir = new Holder(own.account(), next);
-        passOn(given, secrecy, heir, given.addressedTo(secrecy, heir)::contains);
+        passOn(given, secrecy, heir, given.givenTo(secrecy, heir)::contains);
     }
 
-    /** The same for before a change of keys. Any member can write that the other has a secret, so it gives them all, at each call. */
+    /** The same for before a change of keys. It believes only the grants that it has verified. */
     public void handOverForGood(PublicKey next) {
-        passOn(log.withoutTheUnavailable(), secrecy(), new Holder(own.account(), next), _ -> false);
+        Secrecy secrecy = secrecy();
+        KeyLog given = log.withoutTheUnavailable();
+        passOn(given, secrecy, new Holder(own.account(), next), given.grantedTo(secrecy, next)::contains);
     }
 
     /**
-     * For before the account leaves, since it answers no request afterwards. It gives other members the secrets that they may have, whatever the notes say.
-     * If no node gives some note, it hands over the rest, and then throws.
+     * For before the account leaves, since it answers no request afterwards. It gives other members the secrets that they may have. It hands over
+     * what it can, and then throws unless each such secret has an heir that surely opens it.
      */
     public void handOverToMembers() {
         if (!isMember()) {
@@ -227,21 +231,43 @@ public final class ClosedSpace {
         KeyLog given = log.withoutTheUnavailable();
         var keepers = new LinkedHashMap<Long, Integer>();
         KeyLog.epochsAmong(given.back(secrecy)).forEach(epoch -> keepers.put(epoch, 0));
+        var awaited = new TreeSet<Long>();
         for (long member : view.members()) {
             List<Long> owed = keepers.keySet().stream()
                     .filter(epoch -> member != own.account() && given.entitles(secrecy, epoch, member))
                     .toList();
-            if (owed.isEmpty()) {
-                continue;
+            awaited.addAll(owed);
+            if (!owed.isEmpty() && bequeath(given, member, owed)) {
+                owed.forEach(epoch -> keepers.merge(epoch, 1, Integer::sum));
+                keepers.values().removeIf(count -> count == KEEPERS);
             }
-            for (Holder heir : view.holdersOf(List.of(member))) {
-                // The grant before may have ended the key epoch.
-                grant(given, secrecy(), heir, owed.stream(), this::isMember);
-            }
-            owed.forEach(epoch -> keepers.merge(epoch, 1, Integer::sum));
-            keepers.values().removeIf(count -> count == KEEPERS);
         }
+        Set<Long> opened = given.secretsOf(secrecy, List.copyOf(awaited)).keySet();
+        List<PublicKey> devices =
+                view.holdersOf(List.of(own.account())).stream().map(Holder::key).toList();
+        Set<Long> elsewhere = addressedToAny(
+                devices.stream().filter(device -> !device.equals(own.key())).toList(), given, secrecy);
         given.requireAllGiven();
+        if (opened.stream().anyMatch(epoch -> keepers.getOrDefault(epoch, KEEPERS) == 0)) {
+            throw new ClosedSpaceException(
+                    "some posts have no heir yet: all others who may read them are locked, or wait for a new key");
+        }
+        if (awaited.stream().anyMatch(epoch -> elsewhere.contains(epoch) && !opened.contains(epoch))) {
+            throw new ClosedSpaceException(
+                    "some posts open only on another device of this account, which must hand them over first");
+        }
+    }
+
+    /** Says whether that member can be counted on to keep them. */
+    private boolean bequeath(KeyLog given, long member, List<Long> epochs) {
+        List<Holder> heirs = view.holdersOf(List.of(member));
+        for (Holder heir : heirs) {
+            // The grant before may have ended the key epoch.
+            Secrecy secrecy = secrecy();
+            Set<Long> held = given.grantedTo(secrecy, heir.key());
+            grant(given, secrecy, heir, epochs.stream().filter(Predicate.not(held::contains)), this::isMember);
+        }
+        return !Collections.disjoint(heirs, view.heirsIn(member));
     }
 
     /**
@@ -275,7 +301,9 @@ public final class ClosedSpace {
         Set<Long> atStake = addressedToAny(change.leaving(), given, secrecy);
         var kept = new HashSet<>(given.secretsOf(secrecy, List.copyOf(atStake)).keySet());
         if (!change.staying().contains(own.key())) {
-            kept.retainAll(addressedToAny(change.staying(), given, secrecy));
+            kept.retainAll(change.staying().stream()
+                    .flatMap(heir -> given.grantedTo(secrecy, heir).stream())
+                    .collect(Collectors.toSet()));
         }
         given.requireAllGiven();
         return !kept.containsAll(atStake);
@@ -335,14 +363,12 @@ public final class ClosedSpace {
         }
     }
 
-    /** What each device has lately asked for, and not been granted since. */
+    /** What each device has lately asked for, and not surely been granted since. */
     private Map<Holder, Set<Long>> openAsks(Secrecy secrecy) {
         var open = new LinkedHashMap<Holder, Set<Long>>();
-        for (KeyLog.Entry entry : log.withoutTheUnavailable()
-                .back(secrecy)
-                .limit(KeyLog.RECENT_NOTES)
-                .toList()
-                .reversed()) {
+        KeyLog notes = log.withoutTheUnavailable();
+        for (KeyLog.Entry entry :
+                notes.back(secrecy).limit(KeyLog.RECENT_NOTES).toList().reversed()) {
             entry.as(Ask.class)
                     .ifPresent(ask -> open.computeIfAbsent(ask.asker(), _ -> new TreeSet<>())
                             .addAll(ask.epochs().stream()
@@ -350,7 +376,7 @@ public final class ClosedSpace {
                                     .toList()));
             entry.as(Grant.class)
                     .ifPresent(grant -> open.forEach((asker, epochs) -> {
-                        if (asker.key().equals(grant.device())) {
+                        if (asker.key().equals(grant.device()) && notes.isTrue(secrecy, grant)) {
                             grant.epochs().forEach(epochs::remove);
                         }
                     }));

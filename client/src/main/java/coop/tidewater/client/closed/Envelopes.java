@@ -91,16 +91,29 @@ record Envelopes(Hash network, long space) {
         List<byte[]> wraps = refs.stream()
                 .map(ref -> wrap(Objects.requireNonNull(groups.get(ref.post())).recipient(), context, secret))
                 .toList();
-        byte[] sealedPast = past.isEmpty() ? NOTHING : wrap(recipient, context, joined(pastSecrets));
+        byte[] sealedPast = past.isEmpty() ? NOTHING : wrap(recipient, context, joined(past, pastSecrets));
         Signature signature =
                 key.sign(messageOf(new KeyEpoch(recipient, maker, refs, past, wraps, sealedPast, UNSIGNED), turn));
         return new KeyEpoch(recipient, maker, refs, past, wraps, sealedPast, signature);
     }
 
     Grant newGrant(PublicKey device, SortedMap<Long, byte[]> secrets) {
-        List<Long> epochs = List.copyOf(secrets.keySet());
+        return grantOf(device, List.copyOf(secrets.keySet()), secrets);
+    }
+
+    /** @param secrets of all its key epochs */
+    boolean isGrantOf(Grant grant, Map<Long, byte[]> secrets) {
+        return Arrays.equals(grantOf(grant.device(), grant.epochs(), secrets).secrets(), grant.secrets());
+    }
+
+    /** The ephemeral key follows from the secrets, which are random. So whoever has them can seal them again, and nobody else. */
+    private Grant grantOf(PublicKey device, List<Long> epochs, Map<Long, byte[]> secrets) {
         Hash context = contextOf(new Grant(device, epochs, NOTHING));
-        return new Grant(device, epochs, wrap(Hpke.recipientOf(device), context, joined(secrets)));
+        byte[] plain = joined(epochs, secrets);
+        var ephemeral = Hpke.KeyPair.derivedFrom(hash(
+                "commons/closed/grant/1",
+                new Encoder().raw(context.bytes()).raw(plain).toBytes()));
+        return new Grant(device, epochs, orZeros(Hpke.seal(Hpke.recipientOf(device), context, plain, ephemeral)));
     }
 
     /** The note's own secret, from the wrap in that place. */
@@ -138,14 +151,18 @@ record Envelopes(Hash network, long space) {
         return Hpke.KeyPair.derivedFrom(hash("commons/closed/key/1", secret));
     }
 
-    /** One member's unusable key must not keep the others from theirs. */
     private static byte[] wrap(byte[] recipient, Hash context, byte[] secrets) {
-        return Hpke.seal(recipient, context, secrets).orElseGet(() -> new byte[KeyNote.WRAP_BYTES]);
+        return orZeros(Hpke.seal(recipient, context, secrets));
     }
 
-    private static byte[] joined(SortedMap<Long, byte[]> secrets) {
+    /** One member's unusable key must not keep the others from theirs. */
+    private static byte[] orZeros(Optional<byte[]> sealed) {
+        return sealed.orElseGet(() -> new byte[KeyNote.WRAP_BYTES]);
+    }
+
+    private static byte[] joined(List<Long> epochs, Map<Long, byte[]> secrets) {
         var out = new Encoder();
-        secrets.values().forEach(out::raw);
+        epochs.forEach(epoch -> out.raw(Objects.requireNonNull(secrets.get(epoch))));
         return out.toBytes();
     }
 

@@ -7,6 +7,7 @@ import coop.tidewater.client.closed.KeyNote.Holder;
 import coop.tidewater.client.closed.KeyNote.KeyEpoch;
 import coop.tidewater.client.payments.Hpke;
 import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.state.Post;
@@ -22,6 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A space's key notes, and the secrets that one device can draw from them. It keeps nothing that the ledger and the key would not give again. */
@@ -136,14 +138,44 @@ final class KeyLog {
         return secrecy.showsPast() || groupOf(epoch, account).isPresent();
     }
 
-    /** The key epochs whose secrets the notes say were given to that device. */
+    /** Whether this device can tell that the grant gives what it says. That takes all its secrets. */
+    boolean isTrue(Secrecy secrecy, Grant grant) {
+        return grant.epochs().stream()
+                        .allMatch(epoch -> secretOf(secrecy, epoch).isPresent())
+                && envelopes.isGrantOf(grant, secrets);
+    }
+
+    /** The key epochs whose secrets that key surely opens. */
+    Set<Long> grantedTo(Secrecy secrecy, PublicKey device) {
+        // A post outside the chain is not asked for, since its refusal would fail the hand-over.
+        Set<Long> epochs = epochsAmong(back(secrecy)).collect(Collectors.toSet());
+        return back(secrecy).toList().stream()
+                .flatMap(entry -> entry.as(Grant.class).stream())
+                .filter(grant ->
+                        grant.device().equals(device) && epochs.containsAll(grant.epochs()) && isTrue(secrecy, grant))
+                .flatMap(grant -> grant.epochs().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Those, and the ones that its groups were given. If a group's maker has cheated it, it asks. */
+    Set<Long> givenTo(Secrecy secrecy, Holder holder) {
+        return withThoseOfItsGroups(secrecy, holder, grantedTo(secrecy, holder.key()));
+    }
+
+    /** The key epochs whose secrets any note says were given to that device. */
     Set<Long> addressedTo(Secrecy secrecy, Holder holder) {
-        var given = new HashSet<Long>();
+        Set<Long> claimed = back(secrecy)
+                .flatMap(entry -> entry.as(Grant.class).stream())
+                .filter(grant -> grant.device().equals(holder.key()))
+                .flatMap(grant -> grant.epochs().stream())
+                .collect(Collectors.toSet());
+        return withThoseOfItsGroups(secrecy, holder, claimed);
+    }
+
+    private Set<Long> withThoseOfItsGroups(Secrecy secrecy, Holder holder, Set<Long> granted) {
+        var given = new HashSet<>(granted);
         // A note passes on only earlier secrets, so one pass from the newest finds all.
         back(secrecy).forEachOrdered(entry -> {
-            entry.as(Grant.class)
-                    .filter(grant -> grant.device().equals(holder.key()))
-                    .ifPresent(grant -> given.addAll(grant.epochs()));
             groupOf(entry.post(), holder.account())
                     .filter(group -> group.devices().contains(holder.device()))
                     .ifPresent(_ -> given.add(entry.post()));

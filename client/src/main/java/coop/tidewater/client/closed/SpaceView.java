@@ -72,6 +72,16 @@ record SpaceView(LedgerClient client, long number) {
                                 .map(key -> new Holder(account, key))));
     }
 
+    /** A member's keys that somebody holds, and that no vote puts in doubt. */
+    List<Holder> heirsIn(long account) {
+        var found = client.read(new Query.OfCard(account)).join();
+        boolean isSettled = found.value()
+                .map(card -> card.accessAt(found.block().timeMillis()))
+                .filter(access -> !access.isLocked() && !access.awaitsKey())
+                .isPresent();
+        return isSettled ? membersAmong(List.of(account)) : List.of();
+    }
+
     static <T> List<T> inBulk(Collection<Long> numbers, Function<Long, CompletableFuture<Stream<T>>> ask) {
         return numbers.stream()
                 .distinct()

@@ -3,6 +3,7 @@
  *
  * <pre>
  * ClosedSpace   what a member does: post, read, and keep the keys in order
+ * Succession    what comes before and after any change of an account's keys
  * Renewal       whether a key epoch may be posted under, and beginning the next
  * KeyLog        a space's key notes, and the secrets that one device can draw from them
  * SpaceView     what is proved of the space, its members and their keys

@@ -69,9 +69,14 @@ public final class Hpke {
 
     /** Empty if the recipient is a point of small order, which is nobody's key. */
     public static Optional<byte[]> seal(byte[] recipient, Hash context, byte[] plain) {
+        return seal(recipient, context, plain, new KeyPair(suite().generatePrivateKey()));
+    }
+
+    /** @param ephemeral secret, and never used for another recipient, context or text */
+    public static Optional<byte[]> seal(byte[] recipient, Hash context, byte[] plain, KeyPair ephemeral) {
         HPKE suite = suite();
         try {
-            var sender = suite.setupBaseS(suite.deserializePublicKey(recipient), context.bytes());
+            var sender = suite.setupBaseS(suite.deserializePublicKey(recipient), context.bytes(), ephemeral.keys());
             return Optional.of(Arrays.concatenate(sender.getEncapsulation(), sender.seal(NOTHING, plain)));
         } catch (InvalidCipherTextException | IllegalStateException _) {
             return Optional.empty();

@@ -9,9 +9,12 @@ import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.wire.Decoder;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,23 @@ class SealedPostVectorsTest {
         assertThat(List.of(new byte[PublicKey.BYTES], identity))
                 .allMatch(key -> Hpke.seal(Hpke.recipientOf(PublicKey.of(key)), Hash.ZERO, new byte[1])
                         .isEmpty());
+    }
+
+    /** {@code key-log.test.ts} demands the same bytes of the TypeScript library. */
+    @Test
+    void aGrantFollowsFromItsSecretsAlone() {
+        var envelopes = new Envelopes(Hash.ZERO, 1);
+        var secrets = new TreeMap<>(Map.of(9L, new byte[KeyNote.SECRET_BYTES]));
+
+        KeyNote.Grant grant =
+                envelopes.newGrant(SigningKey.fromSeed(new byte[32]).publicKey(), secrets);
+
+        assertThat(HexFormat.of().formatHex(grant.secrets()))
+                .isEqualTo(
+                        "b8662fab077be2bceb7d21e35e9de90c0fa0cb0cbe477e4ca4907fe587ffd028e2856fbd45aa7f7bfa108678fce582e0a1f1fdfccf5b9e0422d0af09fc3e8a30");
+        assertThat(envelopes.isGrantOf(grant, secrets)).isTrue();
+        assertThat(envelopes.isGrantOf(grant, Map.of(9L, Arrays.copyOf(new byte[] {1}, KeyNote.SECRET_BYTES))))
+                .isFalse();
     }
 
     private static String opened(JsonNode vector) {
