@@ -15,6 +15,12 @@ groups:
         annotations:
           summary: "The node has halted. Its log and 'commons status' say why. Keep the data folder."
 
+      - alert: CommonsRuleFailed
+        expr: increase(commons_rule_failures_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A rule of the ledger has thrown an exception. Its action was refused, and the network goes on. Report the lines in the log."
+
       - alert: CommonsThreadStuck
         expr: commons_threads_stuck > 0
         for: 1m

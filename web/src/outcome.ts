@@ -117,6 +117,7 @@ export type Verdict =
   | "another steward"
   | "needs a vote"
   | "too soon"
+  | "rule failed"
   | "over ceiling";
 
 /** Each family of verdicts has a range of codes to itself. */
@@ -128,12 +129,15 @@ for (const [index, verdict] of CLAIM_VERDICTS.entries()) VERDICTS[100 + index] =
 VERDICTS[120] = "over ceiling";
 VERDICTS[121] = "needs a vote";
 VERDICTS[122] = "too soon";
+VERDICTS[123] = "rule failed";
 for (const [index, verdict] of POLL_AND_RECORD_VERDICTS.entries()) VERDICTS[83 + index] = verdict;
 for (const [index, verdict] of PRIVACY_VERDICTS.entries()) VERDICTS[80 + index] = verdict;
 
 const DONE_BUT_FOR_ROWS = 0x80;
 const DONE_BUT_FOR_REFUSED_ROWS = 0x82;
 const Plain = record({ verdict: choice(VERDICTS), created: plusOne });
+/** How "rule failed" is written, so that a library which does not know it reads a refusal. */
+const FAILED_RULE = { verdict: "over budget", created: 0n } as const;
 const SkippedRows = where(
   list(varint, BATCH_ROWS),
   (rows) => rows.length > 0 && rows.every((row, at) => row < BATCH_ROWS && row > (rows[at - 1] ?? -1n)),
@@ -168,8 +172,12 @@ export const Outcome: Codec<
     const first = reader.octet();
     const salted = first === SALTED ? { salt: reader.take(ROW_SALT_BYTES) } : {};
     const code = first === SALTED ? reader.octet() : first;
-    if (code !== DONE_BUT_FOR_ROWS && code !== DONE_BUT_FOR_REFUSED_ROWS)
-      return { verdict: decode(choice(VERDICTS), Uint8Array.of(code)), created: plusOne.read(reader), ...salted };
+    if (code !== DONE_BUT_FOR_ROWS && code !== DONE_BUT_FOR_REFUSED_ROWS) {
+      const [verdict, created] = [decode(choice(VERDICTS), Uint8Array.of(code)), plusOne.read(reader)];
+      return verdict === FAILED_RULE.verdict && created === FAILED_RULE.created
+        ? { verdict: "rule failed", created: undefined, ...salted }
+        : { verdict, created, ...salted };
+    }
     const skippedRows = SkippedRows.read(reader);
     const why = code === DONE_BUT_FOR_ROWS ? {} : { whySkipped: whySkippedOf(skippedRows.length).read(reader) };
     return { verdict: "done", created: undefined, skippedRows, ...why, ...salted };
@@ -182,7 +190,7 @@ export const Outcome: Codec<
             Uint8Array.of(whySkipped ? DONE_BUT_FOR_REFUSED_ROWS : DONE_BUT_FOR_ROWS),
             SkippedRows.encode(skippedRows),
           )
-        : Plain.encode(plain),
+        : Plain.encode(plain.verdict === "rule failed" ? FAILED_RULE : plain),
       ...(whySkipped ? [whySkippedOf(whySkipped.length).encode(whySkipped)] : []),
     ),
 };

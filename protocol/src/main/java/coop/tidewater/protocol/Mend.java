@@ -6,7 +6,10 @@ package coop.tidewater.protocol;
  */
 public enum Mend {
     /** v5-halts-3: a plain vote for a payout of held credits used up the officers' votes, was called done, and paid nothing. */
-    PLAIN_VOTE_ON_HELD_CREDITS(Version.FIFTH);
+    PLAIN_VOTE_ON_HELD_CREDITS(Version.FIFTH),
+
+    /** v5-rules-1: an exception in any rule halted every node, and again at each start. Now only its action is refused. */
+    RULE_THAT_THROWS(Version.FIFTH);
 
     private final int since;
 

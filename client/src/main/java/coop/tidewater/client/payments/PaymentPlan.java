@@ -71,7 +71,7 @@ public record PaymentPlan(Operation toSign, Optional<Debt> meant, Naming naming,
     static boolean areOne(Debt one, Debt other) {
         return one instanceof Debt.Invoice first && other instanceof Debt.Invoice second
                 ? first.debtor() == second.debtor()
-                : one.withName("-").equals(other.withName("-"));
+                : one.differsOnlyInName(other);
     }
 
     /** No payment before then can have been for it, unless it named it. */

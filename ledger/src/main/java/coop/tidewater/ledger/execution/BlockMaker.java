@@ -7,7 +7,6 @@ import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Ruling;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
@@ -26,6 +25,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -33,9 +33,6 @@ import java.util.function.Supplier;
 public final class BlockMaker {
     /** The ledger's clock stops here, whatever the nodes' clocks show, so that no rule's deadline can overflow. */
     public static final long LAST_MILLIS = 3L << 61;
-
-    /** Actions are applied, chained into statements and encoded again in waves, whose records stay in the processor's cache meanwhile. */
-    private static final int WAVE_POSITIONS = 16;
 
     public record Link(Applied applied, byte[] body, Outcomes outcomes, LineLog lines, PastVersions past) {}
 
@@ -70,6 +67,7 @@ public final class BlockMaker {
     private final Genesis genesis;
     private final State state;
     private final Deque<Link> uncertified = new ArrayDeque<>();
+    private final LongAdder failedActions = new LongAdder();
     private volatile Applied newest;
     private volatile Committee committee;
 
@@ -182,7 +180,7 @@ public final class BlockMaker {
         }
         long blockMillis = blockMillisAt(timeMillis);
         RoundActions actions = RoundActions.of(events, judgeMillis, state, contextAt(blockMillis));
-        Making block = extend(blockMillis, eventsHash, evidence, actions.tried(), holds, false);
+        Making block = extend(blockMillis, eventsHash, evidence, actions.tried(), holds, noFailures(), false);
         return new Making(actions.amongAll(block.placed), block.link);
     }
 
@@ -222,7 +220,14 @@ public final class BlockMaker {
     public Applied restart(Hash nonce) {
         finish();
         undoPrepared();
-        return extend(begun.timeMillis(), begun.eventsHashOfRestart(nonce), List.of(), List.of(), List.of(), true)
+        return extend(
+                        begun.timeMillis(),
+                        begun.eventsHashOfRestart(nonce),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        noFailures(),
+                        true)
                 .link
                 .get()
                 .applied;
@@ -263,7 +268,25 @@ public final class BlockMaker {
                 body.entries().stream().map(BlockBody.Entry::action).toList();
         boolean isRestart =
                 header.endsEpoch() && body.ruling().filter(Ruling::namesNobody).isPresent();
-        return extend(header.timeMillis(), header.eventsHash(), body.evidence(), actions, body.holds(), isRestart).link;
+        RuleFailures failures = RuleFailures.in(body, committee.roster().mends());
+        return extend(
+                        header.timeMillis(),
+                        header.eventsHash(),
+                        body.evidence(),
+                        actions,
+                        body.holds(),
+                        failures,
+                        isRestart)
+                .link;
+    }
+
+    private RuleFailures noFailures() {
+        return new RuleFailures(committee.roster().mends());
+    }
+
+    /** Whose rules have thrown, in all blocks that it has run. Any thread may ask. */
+    public long failedActions() {
+        return failedActions.sum();
     }
 
     /** What has no effect is left out of the body, so running the body alone gives the same block again. */
@@ -273,20 +296,17 @@ public final class BlockMaker {
             List<Evidence> evidence,
             List<Action> actions,
             List<Hold> holds,
+            RuleFailures failures,
             boolean isRestart) {
         state.requireOpenPage();
         BlockHeader last = begun;
-        BlockRules rules = Rulebook.of(committee.roster()).open(state, contextAt(timeMillis));
+        BlockContext context = contextAt(timeMillis);
         past = past.withBlock(committee.roster().version(), timeMillis);
         PastVersions withThis = past;
-        rules.begin();
-        var draft = new BlockDraft(state.accounts(), last.position(), timeMillis, actions.size());
-        var placed = new BitSet(actions.size());
-        for (int first = 0; first < actions.size(); ) {
-            List<Action> wave = waveFrom(first, actions);
-            applyWave(wave, first, rules, placed).forEach(draft::add);
-            first += wave.size();
-        }
+        ActionPass pass = ActionPass.run(state, context, actions, failures, this::finish);
+        failedActions.add(failures.count());
+        BlockRules rules = pass.rules;
+        BlockDraft draft = pass.draft;
         var convicting = new ArrayList<Evidence>();
         for (Evidence piece : evidence) {
             if (rules.hear(piece)) {
@@ -335,7 +355,7 @@ public final class BlockMaker {
         if (begun.endsEpoch()) {
             finish(); // Its hash names the next epoch.
         }
-        return new Making(placed, link::invoke);
+        return new Making(pass.placed, link::invoke);
     }
 
     /** Waits for the roots of the newest block that has begun. */
@@ -375,28 +395,6 @@ public final class BlockMaker {
         committee = committee.after(begun, link.applied.nextRoster());
         newest = link.applied;
         uncertified.addLast(link);
-    }
-
-    private static List<Action> waveFrom(int first, List<Action> actions) {
-        int end = first;
-        for (int positions = 0; positions < WAVE_POSITIONS && end < actions.size(); end++) {
-            positions += 1 + actions.get(end).operation().payments();
-        }
-        return actions.subList(first, end);
-    }
-
-    private List<BlockBody.Entry> applyWave(List<Action> wave, int first, BlockRules rules, BitSet placed) {
-        state.waves().begin(wave);
-        var entries = new ArrayList<BlockBody.Entry>(wave.size());
-        for (int i = 0; i < wave.size(); i++) {
-            Optional<Outcome> outcome = rules.apply(wave.get(i));
-            if (outcome.isPresent()) {
-                entries.add(new BlockBody.Entry(wave.get(i), outcome.get()));
-                placed.set(first + i);
-            }
-        }
-        rules.endWave();
-        return entries;
     }
 
     /** An uncertified block, which must be this one. It does not wait for the roots of a later one. */

@@ -16,6 +16,11 @@ public interface BlockRules {
     /** Applies an action whose signature is known to hold. Empty if it takes no position, and then nothing has changed. */
     Optional<Outcome> apply(Action action);
 
+    /** In place of that, for an action whose rule has thrown. It uses up its number and its quotas, and does nothing else. */
+    default Optional<Outcome> fail(Action action) {
+        throw new IllegalStateException("these rules have no verdict for a rule that throws");
+    }
+
     /** Called after every few actions, before their statements' lines are written into the accounts. */
     default void endWave() {}
 

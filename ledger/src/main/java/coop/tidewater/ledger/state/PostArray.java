@@ -17,6 +17,7 @@ import coop.tidewater.protocol.state.Erasures;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.StateSummary;
 import coop.tidewater.protocol.wire.Decoder;
+import coop.tidewater.protocol.wire.MalformedException;
 import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -166,8 +167,17 @@ public final class PostArray implements Records.Posts {
         return Run.find(uncertifiedNewestFirst.stream().map(Changes::pages).toList(), page)
                 .or(() -> Optional.ofNullable(unsavedPages.get(page)))
                 .or(() -> disk.get(Table.POST_PAGES, page))
-                .map(bytes -> Decoder.whole(bytes, PostPage::decode))
+                .map(bytes -> decode(page, bytes))
                 .orElseThrow(() -> StoreException.damaged("page " + page + " of the posts is missing"));
+    }
+
+    /** A rule reads it, and one node's damage must not pass for a rule's mistake. */
+    private static PostPage decode(long page, byte[] bytes) {
+        try {
+            return Decoder.whole(bytes, PostPage::decode);
+        } catch (MalformedException e) {
+            throw StoreException.damaged("page " + page + " of the posts cannot be read: " + e.getMessage());
+        }
     }
 
     StateSummary.Extent seal() {

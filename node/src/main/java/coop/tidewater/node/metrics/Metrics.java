@@ -43,6 +43,10 @@ public record Metrics(PrometheusRegistry registry) {
                 "commons_ledger_write_stall_seconds_total",
                 "How long RocksDB has held writes back, because flushes or compactions lagged",
                 () -> ledger.writeStalls().toNanos() / 1e9);
+        counter(
+                "commons_rule_failures_total",
+                "Actions that were undone because a rule threw an exception",
+                ledger::failedActions);
         gauge(
                 "commons_position",
                 "The newest certified position",

@@ -33,6 +33,9 @@ public record Outcome(Verdict verdict, OptionalLong created, SortedMap<Integer, 
     /** The same if any was left out for another reason than that it was paid. */
     private static final int DONE_BUT_FOR_REFUSED_ROWS = 0x82;
 
+    /** In place of what was created, after <em>over budget</em>. So a library that does not know <em>rule failed</em> reads a refusal. */
+    private static final int FAILED_RULE = 1;
+
     /** Before a salt and the rest. */
     private static final int SALTED = 0x81;
 
@@ -159,6 +162,9 @@ public record Outcome(Verdict verdict, OptionalLong created, SortedMap<Integer, 
         }
         Verdict verdict = Verdict.ofCode(code);
         long created = in.varint();
+        if (verdict == Verdict.OVER_BUDGET && created == FAILED_RULE) {
+            return of(Verdict.RULE_FAILED);
+        }
         return new Outcome(verdict, created == 0 ? OptionalLong.empty() : OptionalLong.of(created - 1));
     }
 
@@ -176,6 +182,10 @@ public record Outcome(Verdict verdict, OptionalLong created, SortedMap<Integer, 
             if (hasRefusedRows()) {
                 skipped.values().forEach(why -> why.encode(out));
             }
+            return;
+        }
+        if (verdict == Verdict.RULE_FAILED) {
+            out.octet(Verdict.OVER_BUDGET.code()).varint(FAILED_RULE);
             return;
         }
         verdict.encode(out);

@@ -124,7 +124,9 @@ public enum Verdict {
             116,
             "a row names a debt or a request that cannot be paid so, or is paid already, so none of the rows was paid"),
     FENCED(117, "its key has put up a fence since that payment was signed"),
-    FENCE_TOO_LOW(118, "the fence's number is not far enough above those that are used");
+    FENCE_TOO_LOW(118, "the fence's number is not far enough above those that are used"),
+    /** Since version 5. An {@link Outcome} writes it without its code, which earlier libraries could not read. */
+    RULE_FAILED(123, "a rule of the ledger has failed on it, so it was undone; please tell your operator");
 
     private static final Map<Integer, Verdict> BY_CODE =
             Arrays.stream(values()).collect(Collectors.toMap(Verdict::code, verdict -> verdict));
@@ -151,7 +153,7 @@ public enum Verdict {
 
     static Verdict ofCode(int code) {
         Verdict verdict = BY_CODE.get(code);
-        if (verdict == null) {
+        if (verdict == null || verdict == RULE_FAILED) {
             throw new MalformedException("an outcome has an unknown verdict");
         }
         return verdict;

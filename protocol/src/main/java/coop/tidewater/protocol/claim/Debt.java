@@ -25,7 +25,12 @@ public sealed interface Debt {
     void encode(Encoder out);
 
     default boolean isSameAs(Debt other) {
-        return PaymentName.same(name(), other.name()) && withName(other.name()).equals(other);
+        return PaymentName.same(name(), other.name()) && differsOnlyInName(other);
+    }
+
+    /** Each kind allows other names, so neither is given the other's. */
+    default boolean differsOnlyInName(Debt other) {
+        return withName("-").equals(other.withName("-"));
     }
 
     /** The one that a listed claim stands for. */
