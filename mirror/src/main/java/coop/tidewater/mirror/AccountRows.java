@@ -261,6 +261,7 @@ final class AccountRows {
                             "claims where creditor",
                             "debts where debtor",
                             "rents where recipient",
+                            "rent_offers where recipient",
                             "schedules where account",
                             "escrows where account",
                             "subscriptions where account")

@@ -265,7 +265,7 @@ final class ClaimRows {
                 "insert into rent_offers values (?, ?, ?, ?, ?, ?)",
                 recipient,
                 offer.party(),
-                terms.name(),
+                Database.distinct(terms.name()),
                 terms.amount(),
                 LocalDate.ofEpochDay(terms.firstDay()),
                 endOf(terms.lastDay()));

@@ -101,7 +101,8 @@ final class CursorRow {
         cursor = part.cursor();
     }
 
-    void write() {
+    /** @param isStuck some table cannot be brought up to date, so the time stands still, which is what an operator's alert looks at */
+    void write(boolean isStuck) {
         if (!isMoved && !database.isChanged()) {
             return;
         }
@@ -115,7 +116,9 @@ final class CursorRow {
             writtenMillis = timeMillis;
             Instant time = Instant.ofEpochMilli(timeMillis);
             database.run(
-                    "update mirror set time = ?, today = ?", time, LocalDate.ofInstant(time, ZoneId.systemDefault()));
+                    "update mirror set today = ?, time = " + (isStuck ? "coalesce(time, ?)" : "?"),
+                    LocalDate.ofInstant(time, ZoneId.systemDefault()),
+                    time);
         }
         Optional<EpochId> epoch = client.verifier().lineage().map(Lineage::id);
         if (!epoch.equals(writtenEpoch)) {

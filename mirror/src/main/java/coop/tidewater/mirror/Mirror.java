@@ -41,6 +41,7 @@ public final class Mirror {
     private final Setup setup;
     private final String writer = UUID.randomUUID().toString();
     private final List<String> absentWebhooks;
+    private boolean hasFailed;
 
     public Mirror(Setup setup) {
         this(setup, false);
@@ -70,6 +71,7 @@ public final class Mirror {
             try {
                 write(Long.MAX_VALUE, setup.onTrouble::accept);
             } catch (DatabaseException failure) {
+                hasFailed = true;
                 setup.onTrouble.accept(failure);
                 Thread.sleep(RECONNECT_DELAY);
             }
@@ -92,6 +94,9 @@ public final class Mirror {
         try (var database = new Database(setup.database)) {
             var cursor = new CursorRow(setup.client, database, writer);
             try (var rows = new MirrorWriter(setup, database, cursor, onFailure)) {
+                if (hasFailed) {
+                    rows.suspectAll();
+                }
                 if (goal != Long.MAX_VALUE) {
                     rows.sweepAll();
                 }

@@ -42,7 +42,7 @@ final class MirrorWriter implements AutoCloseable {
         this.database = database;
         this.cursor = cursor;
         this.onFailure = onFailure;
-        this.refreshes = new RefreshQueue(database, onFailure);
+        this.refreshes = new RefreshQueue(database, onFailure, setup.onTrouble());
         this.notices = setup.notifier().noticesIn(database);
         this.spaces = new SpaceRows(client, database, refreshes, setup.keepsTexts());
         this.accounts = new AccountRows(client, setup.scope(), database, refreshes, notices, spaces);
@@ -50,7 +50,12 @@ final class MirrorWriter implements AutoCloseable {
         this.schedules = new ScheduleRows(client, database, refreshes, accounts);
         this.awaitsFirstRoll = cursor.isNew();
         this.nextToSweep = accounts.sweepFrom(0, SWEPT_ACCOUNTS);
-        this.feed = new FeedAhead(setup.scope().feed(client, cursor.feedCursor(), setup.onTrouble()::accept));
+        this.feed = FeedAhead.of(setup.scope().feed(client, cursor.feedCursor(), setup.onTrouble()::accept));
+    }
+
+    /** For the writer that comes after one that has failed. */
+    void suspectAll() {
+        refreshes.suspectAll();
     }
 
     void sweepAll() {
@@ -109,6 +114,9 @@ final class MirrorWriter implements AutoCloseable {
     void finish() {
         spaces.dropThoseWithoutAnAdmin();
         commit();
+        refreshes.anyRefusal().ifPresent(refusal -> {
+            throw refusal;
+        });
     }
 
     private void take(LedgerFeed.Part part) {
@@ -118,6 +126,7 @@ final class MirrorWriter implements AutoCloseable {
             schedules.take(entry);
             spaces.take(entry);
             notices.ofVotes(entry);
+            database.flushIfMany();
         }
         cursor.moveTo(part);
         hasHeard = true;
@@ -154,7 +163,7 @@ final class MirrorWriter implements AutoCloseable {
 
     private void commit() {
         notices.write(accounts::rereads);
-        cursor.write();
+        cursor.write(refreshes.isStuck());
         database.commit();
         notices.confirm();
     }

@@ -19,7 +19,17 @@ record Refresh(Refresh.Of kind, long subject, String detail) {
         /** From the subject back to the post in the detail, which is known. */
         POSTS,
         /** The detail is the chain that they end with. */
-        LINES
+        LINES;
+
+        /** Its rows have members' texts or dates, so each is stored by itself. The others have only numbers, and are stored in bulk. */
+        boolean isStoredApart() {
+            return this != ROLL && this != SEARCH && this != ACCOUNT;
+        }
+
+        /** Unlike an old line or a text, which the network may have let go, the nodes must give it. */
+        boolean isOwed() {
+            return this == CLAIMS || this == DEBTS || this == SCHEDULES;
+        }
     }
 
     /** It runs on a thread of its own, and gives what the writer is then to do. */

@@ -1,6 +1,7 @@
 package coop.tidewater.mirror;
 
 import coop.tidewater.mirror.sql.Database;
+import coop.tidewater.mirror.sql.DatabaseException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -58,7 +60,13 @@ final class RefreshQueue implements AutoCloseable {
     private final Database database;
     private final Consumer<RuntimeException> onFailure;
     private final Map<Refresh.Of, OfKind> kinds = new EnumMap<>(Refresh.Of.class);
+    private final Consumer<Exception> onTrouble;
     private final Set<Refresh> failed = new HashSet<>();
+
+    /** Those that have failed, and not been written since. */
+    private final Set<Refresh> overdue = new HashSet<>();
+
+    private final Map<Refresh, DatabaseException> refused = new HashMap<>();
 
     /** Whether each is to have a row, where that may have changed. */
     private final Map<Refresh, Boolean> unsaved = new HashMap<>();
@@ -68,7 +76,12 @@ final class RefreshQueue implements AutoCloseable {
     private volatile boolean isFeedBehind;
     private long retriedNanos = System.nanoTime();
 
-    RefreshQueue(Database database, Consumer<RuntimeException> onFailure) {
+    /**
+     * @param onFailure hears of reads that no node has answered
+     * @param onTrouble hears of rows that the database has refused
+     */
+    RefreshQueue(Database database, Consumer<RuntimeException> onFailure, Consumer<Exception> onTrouble) {
+        this.onTrouble = onTrouble;
         this.database = database;
         this.onFailure = onFailure;
         database.select(
@@ -117,8 +130,22 @@ final class RefreshQueue implements AutoCloseable {
         }
     }
 
+    /** After a transaction has failed, perhaps on one of those that are stored in bulk. */
+    void suspectAll() {
+        kinds.forEach((kind, wanted) -> overdue.addAll(kind.isStoredApart() ? Set.of() : wanted.waiting));
+    }
+
+    boolean isStuck() {
+        return !overdue.isEmpty();
+    }
+
+    Optional<DatabaseException> anyRefusal() {
+        return refused.values().stream().findFirst();
+    }
+
+    /** But for those that the database refuses. */
     boolean isEmpty() {
-        return failed.isEmpty()
+        return refused.keySet().containsAll(failed)
                 && kinds.values().stream().allMatch(kind -> kind.waiting.isEmpty() && kind.begun.isEmpty());
     }
 
@@ -154,6 +181,10 @@ final class RefreshQueue implements AutoCloseable {
                 for (Refresh part : parts) {
                     claims.waiting.remove(part);
                     unsaved.put(part, claims.begun.contains(part));
+                    refused.remove(part);
+                    if (overdue.remove(part)) {
+                        overdue.add(whole);
+                    }
                 }
                 ask(whole);
             }
@@ -178,18 +209,38 @@ final class RefreshQueue implements AutoCloseable {
             Runnable write = read.get();
             results.add(() -> {
                 kind.begun.remove(refresh);
-                unsaved.put(refresh, kind.waiting.contains(refresh));
-                write.run();
+                store(refresh, write, kind);
             });
         } catch (RuntimeException failure) {
             results.add(() -> {
                 kind.begun.remove(refresh);
                 failed.add(refresh);
+                if (refresh.kind().isOwed()) {
+                    overdue.add(refresh);
+                }
                 onFailure.accept(failure);
             });
         } finally {
             kind.reading.release();
         }
+    }
+
+    private void store(Refresh refresh, Runnable write, OfKind kind) {
+        if (refresh.kind().isStoredApart()) {
+            Optional<DatabaseException> refusal = database.failureOf(write);
+            if (refusal.isPresent()) {
+                failed.add(refresh);
+                overdue.add(refresh);
+                refused.put(refresh, refusal.get());
+                onTrouble.accept(refusal.get());
+                return;
+            }
+        } else {
+            write.run();
+        }
+        unsaved.put(refresh, kind.waiting.contains(refresh));
+        overdue.remove(refresh);
+        refused.remove(refresh);
     }
 
     /** Writes what has been read, and what is still wanted. */

@@ -29,6 +29,9 @@ public final class Notices implements AutoCloseable {
     /** Standard Webhooks advises under 20 kB, and many receivers refuse 100. */
     private static final int MAX_CALL_BYTES = 16_000;
 
+    /** One transaction may tell of a whole pay run. */
+    private static final int MAX_UNWRITTEN_EVENTS = 10_000;
+
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<WebhookQueue> webhooks;
     private final PushQueue pushes;
@@ -112,6 +115,9 @@ public final class Notices implements AutoCloseable {
     }
 
     private ObjectNode event(String type, long position) {
+        if (events.size() >= MAX_UNWRITTEN_EVENTS) {
+            writeEvents();
+        }
         events.add(JsonMapper.shared().createObjectNode().put("type", type).put("position", position));
         return events.getLast();
     }

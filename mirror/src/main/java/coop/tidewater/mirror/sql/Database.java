@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -109,9 +110,21 @@ public final class Database implements AutoCloseable {
         if (!hasTable("paid_debts")) {
             runScript("books.sql");
         }
+        if (!hasTable("versions")) {
+            runScript("version-5.sql");
+            replaceView("trial_balance", "trial-balance.sql");
+        }
         if (!isSqlite) {
             keepNoSamplesOfTexts();
         }
+    }
+
+    /** PostgreSQL keeps a co-op's grants and its own views by the object, and SQLite by the name. */
+    private void replaceView(String name, String script) {
+        if (isSqlite) {
+            run("drop view if exists " + name);
+        }
+        run(textOf(script).replace("create view", isSqlite ? "create view" : "create or replace view"));
     }
 
     /** PostgreSQL's planner keeps samples of a column's values, and those outlive an erasure. Earlier releases let it. */
@@ -145,25 +158,54 @@ public final class Database implements AutoCloseable {
 
     /** If it fails, the transaction goes on. */
     private boolean succeeds(String sql) {
-        return attempt(() -> {
-            Savepoint before = connection.setSavepoint();
-            try (Statement statement = connection.createStatement()) {
-                statement.execute(sql);
-                return true;
-            } catch (SQLException _) {
-                connection.rollback(before);
-                return false;
-            }
+        return failureOf(() -> run(sql)).isEmpty();
+    }
+
+    /** If the database refuses any of those writes, it undoes them all, and the transaction goes on. */
+    public Optional<DatabaseException> failureOf(Runnable writes) {
+        flush();
+        Savepoint before = attempt(connection::setSavepoint);
+        Optional<DatabaseException> failure = Optional.empty();
+        try {
+            writes.run();
+            flush();
+        } catch (DatabaseException refusal) {
+            failure = Optional.of(refusal);
+            goBackTo(before, refusal);
+        }
+        attempt(() -> {
+            connection.releaseSavepoint(before);
+            return true;
         });
+        return failure;
+    }
+
+    private void goBackTo(Savepoint before, DatabaseException refusal) {
+        try {
+            connection.rollback(before);
+            // One that has failed may be of no more use, and others have rows queued.
+            for (PreparedStatement statement : prepared.values()) {
+                statement.close();
+            }
+        } catch (SQLException transactionIsLost) {
+            refusal.addSuppressed(transactionIsLost);
+            throw refusal;
+        }
+        prepared.clear();
+        batches.clear();
+        queued = 0;
     }
 
     private void runScript(String name) {
-        String script = attempt(() -> {
+        Pattern.compile(";\n").splitAsStream(textOf(name)).forEach(this::run);
+    }
+
+    private static String textOf(String name) {
+        return attempt(() -> {
             try (InputStream in = Objects.requireNonNull(Database.class.getResourceAsStream(name))) {
                 return new String(in.readAllBytes(), UTF_8);
             }
         });
-        Pattern.compile(";\n").splitAsStream(script).forEach(this::run);
     }
 
     /** Gives the number of rows that it changed. */
@@ -307,6 +349,11 @@ public final class Database implements AutoCloseable {
             case byte[] bytes -> HexFormat.of().formatHex(bytes);
             case null, default -> value;
         };
+    }
+
+    /** For a member's text in a table's key. Two that differ stay apart, although U+0000 cannot be stored. */
+    public static String distinct(String name) {
+        return name.replace("\ufffd", "\ufffd\ufffd").replace("\0", "\ufffd0");
     }
 
     /** As in the nodes' JSON. */

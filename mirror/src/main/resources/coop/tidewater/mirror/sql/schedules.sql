@@ -25,26 +25,3 @@ create table escrows (
   last_day text not null,
   primary key (account, payer, name, row_index)
 );
-
-drop view if exists trial_balance;
-
--- Each account's balance, against where the money came from. Debits equal credits if every payment within the mirror has both its lines, or is held.
-create view trial_balance as
-select account, name,
-  case when balance < 0 then -balance else 0 end as debit,
-  case when balance > 0 then balance else 0 end as credit
-from (
-  select account, name, balance from accounts
-  union all
-  select null, 'opening balances', (select coalesce(sum(change), 0) from lines) - coalesce(sum(balance), 0) from accounts
-  union all
-  select null, 'issued', -coalesce(sum(change), 0) from lines where flow = 'issued'
-  union all
-  select null, 'other accounts', -coalesce(sum(change), 0) from lines
-  where flow <> 'issued' and not exists (
-    select 1 from accounts where account = lines.counterparty and (left_position is null or left_position >= lines.position))
-  union all
-  select null, 'held', sum(amount) from escrows
-  where account = payer and recipient in (select account from accounts where left_position is null)
-  having count(*) > 0
-) as balances;
