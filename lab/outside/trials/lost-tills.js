@@ -1,5 +1,5 @@
 // Promise 395. Tills pay at a mirror's port. Again and again their payments are held up in a stall, and the mirror's whole folder is lost or put
-// back from an older copy. The new mirror starts before or after the stall ends, and the tills repeat every key that may have paid.
+// back from an older copy. The new mirror starts before or after the stall ends, and the tills repeat every key, also those that got 402. Every other key names its run.
 import { cpSync, rmSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { changes } from '../protocol/actions.js';
@@ -9,7 +9,6 @@ import { Port, positionsByOrder } from './tills.js';
 
 const [TILLS, CREDITS, DEADLINE_SECONDS] = [6, 1_000_000, 120];
 const [SELLING_MILLIS, PAUSE_MILLIS] = [4_000, 200];
-const PAID = ['done', 409];
 
 export async function trouble(scene) {
   const { machines, switchboard, federation, random, recorder: { crowd, council, log } } = scene;
@@ -22,14 +21,14 @@ export async function trouble(scene) {
   };
   copy('till', 'till-new');
 
-  const mayHavePaid = new Set();
-  // The manual says that a key which was refused counts as new after a loss.
-  const pay = (key) => port.pay(key, DEADLINE_SECONDS).then(({ ending }) => PAID.includes(ending) || mayHavePaid.delete(key));
+  const runs = new Map();
+  const pay = (key) => port.pay(key, DEADLINE_SECONDS, runs.get(key));
   let [orders, isOpen, kill] = [0, true, port.start()];
   const sell = async () => {
     for (; isOpen; await sleep(random.below(PAUSE_MILLIS))) {
-      const key = `order-${orders++}`;
-      mayHavePaid.add(key);
+      const order = orders++;
+      const key = `order-${order}`;
+      runs.set(key, order % 2 === 0 ? await port.run() : undefined);
       await pay(key);
     }
   };
@@ -63,20 +62,25 @@ export async function trouble(scene) {
     await allServe(scene);
   }
   isOpen = false;
-  await scene.recorder.expect('every key is answered again', selling.then(() => forEach([...mayHavePaid], TILLS, pay)));
+  await scene.recorder.expect('every key is answered again', selling.then(() => forEach([...runs.keys()], TILLS, pay)));
   await kill();
 }
 
 export const checks = {
-  *'P3 a key pays once whatever the mirror loses, and is called paid only if it is'(history) {
+  *'P3 a key pays once whatever the mirror loses, and is called paid or unpaid only if it is'(history) {
     const paid = positionsByOrder(history);
     for (const told of history.all('last').length > 0 ? history.all('till') : []) {
       const positions = paid.get(told.reference) ?? [];
-      if (!(PAID.includes(told.ending) ? positions.length === 1 && positions[0] === told.position : positions.length === 0)) yield { ...told, positions };
+      const isTrue = told.ending === 'done' ? positions.length === 1 && positions[0] === told.position : positions.length <= (told.ending === 409 ? 1 : 0);
+      if (!isTrue) yield { ...told, positions };
     }
   },
 
-  *'some key was found in the statement'(history) {
-    if (!history.all('till').some(({ ending }) => ending === 409)) yield 'none got 409';
+  *'some key was lost, and later ones were paid'(history) {
+    const told = history.all('till');
+    const lost = told.findIndex(({ ending }) => ending === 409);
+    const earlier = new Set(told.slice(0, lost).map(({ reference }) => reference));
+    if (lost < 0) yield 'none got 409';
+    else if (!told.slice(lost).some(({ ending, reference }) => ending === 'done' && !earlier.has(reference))) yield 'none was paid after the first 409';
   },
 };

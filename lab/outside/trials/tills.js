@@ -29,7 +29,7 @@ export class Port {
   constructor({ federation, recorder, spareAddress }, payer, payee) {
     this.#folder = new Folder(federation, 'till', payer);
     this.#words = ['mirror', '--account', nameOf(payer.account), '--pay-as', 'me', '--pay-port', spareAddress(1).split(':')[1]];
-    this.#url = `http://${spareAddress(1)}/v1/operations`;
+    this.#url = `http://${spareAddress(1)}/v1/`;
     this.#operation = { kind: 'transfer', from: nameOf(payer.account), to: nameOf(payee.account), amount: 1, public: true };
     this.#log = recorder.log;
   }
@@ -43,17 +43,29 @@ export class Port {
     return () => (kill(), ended);
   }
 
-  async pay(key, seconds) {
+  /** The name to send with a key that is made now. */
+  async run() {
     for (; ; await sleep(PAUSE_MILLIS)) {
-      const { status, outcome, position } = await this.#ask(key, seconds).catch(() => ({}));
+      const { run } = await this.#fetch('run').catch(() => ({}));
+      if (run) return run;
+    }
+  }
+
+  async pay(key, seconds, run) {
+    for (; ; await sleep(PAUSE_MILLIS)) {
+      const { status, outcome, position } = await this.#ask(key, seconds, run).catch(() => ({}));
       if (status < 500) return this.#log.add('till', { by: 'port', reference: key, ending: outcome ?? status, position });
     }
   }
 
-  async #ask(key, seconds) {
+  #ask(key, seconds, run) {
+    const headers = { 'idempotency-key': key, 'content-type': 'application/json', ...(run && { 'port-run': run }) };
+    return this.#fetch(`operations?deadline=${seconds}`, { method: 'POST', headers, body: JSON.stringify({ ...this.#operation, reference: key }) });
+  }
+
+  async #fetch(path, request = {}) {
     const token = readFileSync(this.#folder.path('port.token'), 'utf8').trim();
-    const headers = { authorization: `Bearer ${token}`, 'idempotency-key': key, 'content-type': 'application/json' };
-    return (await fetch(`${this.#url}?deadline=${seconds}`, { method: 'POST', headers, body: JSON.stringify({ ...this.#operation, reference: key }) })).json();
+    return (await fetch(this.#url + path, { ...request, headers: { ...request.headers, authorization: `Bearer ${token}` } })).json();
   }
 }
 

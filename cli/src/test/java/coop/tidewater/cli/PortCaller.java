@@ -56,6 +56,11 @@ final class PortCaller {
         return send(posting("/v1/operations", key, body));
     }
 
+    JsonNode performInThisRun(String key, String body) throws IOException, InterruptedException {
+        String run = send(to("/v1/run")).path("run").asString();
+        return send(posting("/v1/operations", key, body).header("Port-Run", run));
+    }
+
     /** Until there is an outcome or a 4xx, as the guide says. */
     JsonNode insist(String path, String key, String body) throws InterruptedException {
         while (true) {

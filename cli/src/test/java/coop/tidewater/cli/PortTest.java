@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -47,7 +48,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(300)
@@ -60,6 +60,9 @@ class PortTest {
     private static SmallNetwork network;
     private static LedgerClient client;
     private static Path till;
+
+    /** All tests share Alice's key, so each folder's first port finds that there have been others. */
+    private static final List<String> ACCEPTED_GAPS = new CopyOnWriteArrayList<>();
 
     private PortServer server;
     private PortCaller caller;
@@ -74,7 +77,7 @@ class PortTest {
     /** Anew for each test, since a later port with the same key stops it. */
     @BeforeEach
     void open() throws IOException, InterruptedException {
-        server = serverOf(client, till);
+        server = serverOf(client, accepted(till));
         caller = new PortCaller(till, server.port());
         awaitItsFence(caller, UUID.randomUUID().toString());
     }
@@ -151,6 +154,7 @@ class PortTest {
                 List.of("Origin", "null"), 403,
                 List.of("Sec-Fetch-Site", "same-origin"), 403,
                 List.of("Content-Type", "text/plain"), 415,
+                List.of("Port-Run", "last"), 400,
                 List.of("Idempotency-Key", "a b"), 400);
         for (var bad : byHeader.entrySet()) {
             var request = caller.posting(path, "bad", good)
@@ -181,13 +185,14 @@ class PortTest {
         assertThat(statusOf(caller.send(caller.to(path + "/bad")))).isEqualTo(404);
         assertThat(balanceOf(ALICE)).isEqualTo(before);
         assertThat(caller.send(caller.to("/openapi.json")).path("paths").propertyNames())
-                .contains(path, "/v1/batch");
+                .contains(path, "/v1/batch", "/v1/run", "/v1/backup");
     }
 
     @Test
     void aKeyThatWasAnsweredWithNoStaysUnpaidWhenTheNodesAreBack(@TempDir Path folder)
             throws IOException, InterruptedException {
         long before = balanceOf(ALICE);
+        accepted(folder);
         Map<String, FalseNode.Script> liars = Map.of(
                 "unsent", _ -> new byte[0],
                 "expired", asked -> asked.request() instanceof Request.Submit ? new byte[0] : network.ask(asked));
@@ -256,7 +261,7 @@ class PortTest {
                 "bare", transfer(ALICE, BOB, 2, ""),
                 "sealed", transfer(ALICE, BOB, 3, ", \"reference\": \"Tea\""),
                 "plain", transfer(ALICE, BOB, 3, ", \"reference\": \"Jam\", \"public\": true"));
-        try (var port = serverOf(client, first)) {
+        try (var port = serverOf(client, accepted(first))) {
             var program = new PortCaller(first, port.port());
             assertThat(statusOf(program.perform("early", transfer(ALICE, BOB, 1, ""))))
                     .isEqualTo(200);
@@ -276,10 +281,12 @@ class PortTest {
                         .isEqualTo(damaged.equals(restored) ? 200 : 409);
                 for (var each : later.entrySet()) {
                     assertThat(program.perform(each.getKey(), each.getValue()).toString())
-                            .contains("409", "paid-before", "position");
+                            .contains("409", "cannot-tell");
+                    assertThat(statusOf(program.send(program.to("/v1/operations/" + each.getKey()))))
+                            .isEqualTo(409);
                 }
                 String other = transfer(ALICE, BOB, 3, ", \"reference\": \"Order " + ++starts + "\"");
-                assertThat(statusOf(program.perform("other" + starts, other))).isEqualTo(200);
+                assertThat(statusOf(program.performInThisRun("other" + starts, other))).isEqualTo(200);
             }
         }
         assertThat(balanceOf(ALICE)).isEqualTo(before - 9 - 3 * starts);
@@ -301,7 +308,7 @@ class PortTest {
                     return network.ask(asked);
                 });
                 LedgerClient delayed = clientOf(node);
-                var first = serverOf(delayed, folder.resolve("lost"))) {
+                var first = serverOf(delayed, accepted(folder.resolve("lost")))) {
             var program = new PortCaller(folder.resolve("lost"), first.port());
             awaitItsFence(program, "first");
             bodies.forEach(
@@ -316,11 +323,13 @@ class PortTest {
 
         try (var second = serverOf(client, folder)) {
             var program = new PortCaller(folder, second.port());
-            assertThat(program.perform("early", bodies.get("early")).toString()).contains("409", "paid-before");
-            assertThat(statusOf(program.perform("late", bodies.get("late")))).isEqualTo(200);
+            for (var each : bodies.entrySet()) {
+                assertThat(program.perform(each.getKey(), each.getValue()).toString())
+                        .contains("409", "cannot-tell");
+            }
             network.ask(held.get(7L));
         }
-        assertThat(balanceOf(ALICE)).isEqualTo(before - 7 - 8);
+        assertThat(balanceOf(ALICE)).isEqualTo(before - 8);
     }
 
     @Test
@@ -334,14 +343,14 @@ class PortTest {
                             && Action.of(submit.action().bytes()).operation() instanceof Operation.Transfer
                             && isFirst.getAndSet(false)) {
                         Path anew = folder.resolve("successor");
-                        try (var successor = serverOf(client, anew)) {
+                        try (var successor = serverOf(client, accepted(anew))) {
                             new PortCaller(anew, successor.port()).insist("/v1/operations", "held", body);
                         }
                     }
                     return network.ask(asked);
                 });
                 LedgerClient delayed = clientOf(node);
-                var first = serverOf(delayed, folder)) {
+                var first = serverOf(delayed, accepted(folder))) {
             var program = new PortCaller(folder, first.port());
             for (String key : List.of("held", "held", "later")) {
                 assertThat(program.perform(key, body).toString()).contains("503", "another mirror");
@@ -351,7 +360,7 @@ class PortTest {
             assertThat(new PortCaller(folder, restarted.port())
                             .perform("held", body)
                             .toString())
-                    .contains("409", "paid-before");
+                    .contains("409", "cannot-tell");
         }
         assertThat(balanceOf(ALICE)).isEqualTo(before - 11);
     }
@@ -373,7 +382,7 @@ class PortTest {
                     return network.ask(asked);
                 });
                 LedgerClient delayed = clientOf(node);
-                var first = serverOf(delayed, folder)) {
+                var first = serverOf(delayed, accepted(folder))) {
             assertThat(statusOf(new PortCaller(folder, first.port()).insist("/v1/operations", "anew", body)))
                     .isEqualTo(200);
         }
@@ -381,7 +390,7 @@ class PortTest {
             assertThat(new PortCaller(restored, second.port())
                             .perform("anew", body)
                             .toString())
-                    .contains("409", "paid-before");
+                    .contains("409", "cannot-tell");
         }
         assertThat(balanceOf(ALICE)).isEqualTo(before - 9);
     }
@@ -391,7 +400,7 @@ class PortTest {
             throws IOException, InterruptedException {
         String body = transfer(ALICE, BOB, 6, "");
         String hurried = "/v1/operations?deadline=5";
-        try (var first = serverOf(client, folder)) {
+        try (var first = serverOf(client, accepted(folder))) {
             assertThat(statusOf(new PortCaller(folder, first.port()).perform("paid", body)))
                     .isEqualTo(200);
         }
@@ -402,7 +411,7 @@ class PortTest {
                 folder.resolve("lost in a stall"),
                 _ -> new byte[0],
                 folder.resolve("wholly lost"),
-                asked -> asked.request() instanceof Request.EntryAt ? new byte[0] : network.ask(asked));
+                asked -> asked.request() instanceof Request.Read(Query.OfEntries<?, ?> _, long _) ? new byte[0] : network.ask(asked));
         for (var each : slow.entrySet()) {
             try (var node = new FalseNode(each.getValue());
                     LedgerClient waiting = clientOf(node);
@@ -421,16 +430,13 @@ class PortTest {
     @Test
     void aLostStoreDoesNotCallATreasurysPaymentUnpaid(@TempDir Path folder) throws IOException, InterruptedException {
         assertThat(repeatedWithALostStore(paymentOfABookkeeper("shop", 30), folder))
-                .contains("409", "paid-before");
+                .contains("409", "cannot-tell");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "bug-v4-a-treasurys-paid-key-got-402: a bookkeeper cannot see what the treasury has paid",
-            withExceptions = AssertionError.class)
     void norOneThatHasUsedUpTheAllowance(@TempDir Path folder) throws IOException, InterruptedException {
         assertThat(repeatedWithALostStore(paymentOfABookkeeper("hall", 15), folder))
-                .contains("409", "paid-before");
+                .contains("409", "cannot-tell");
     }
 
     /** Of 10 credits, by Alice, from a new treasury. */
@@ -517,7 +523,17 @@ class PortTest {
                 0,
                 nodes,
                 new Outbox(nodes, folder),
-                Map.of(ALICE, network.wallet().key("alice").secret()));
+                Map.of(ALICE, network.wallet().key("alice").secret()),
+                ACCEPTED_GAPS,
+                _ -> {});
+    }
+
+    /** As an operator would, who knows that no program has a key from before. */
+    private static Path accepted(Path folder) throws IOException, InterruptedException {
+        try (var first = new Till(client, folder, ALICE, network.wallet().key("alice").secret(), ACCEPTED_GAPS)) {
+            first.gap().ifPresent(ACCEPTED_GAPS::add);
+        }
+        return folder;
     }
 
     private static String linkIn(String said) {

@@ -5,6 +5,7 @@ import coop.tidewater.protocol.tree.Entries;
 import coop.tidewater.protocol.tree.Sort;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -27,8 +28,21 @@ public final class Lists {
     }
 
     public static <K, V> Stream<Map.Entry<K, V>> of(LedgerClient client, Sort<K, V> sort, long owner, K lowest) {
+        return of(client::read, sort, owner, lowest);
+    }
+
+    /** The same from the newest answers, however old those are. */
+    public static <K, V> Stream<Map.Entry<K, V>> newest(LedgerClient client, Sort<K, V> sort, long owner, K lowest) {
+        return of(client::readNewest, sort, owner, lowest);
+    }
+
+    private static <K, V> Stream<Map.Entry<K, V>> of(
+            Function<Query<Entries.Range<K, V>>, CompletableFuture<Reading<Entries.Range<K, V>>>> read,
+            Sort<K, V> sort,
+            long owner,
+            K lowest) {
         Function<K, Optional<Entries.Range<K, V>>> partFrom =
-                first -> client.read(new Query.OfEntries<>(sort, owner, first, Query.OfEntries.MAX_LIMIT))
+                first -> read.apply(new Query.OfEntries<>(sort, owner, first, Query.OfEntries.MAX_LIMIT))
                         .join()
                         .value();
         return Stream.iterate(

@@ -34,6 +34,13 @@ final class PortOptions {
             description = "Where on 127.0.0.1 it takes them (default: ${DEFAULT-VALUE}).")
     private int port;
 
+    @Option(
+            names = "--accept-gap",
+            paramLabel = "RUN",
+            description =
+                    "Take unknown keys for new again, though that run found that port.db may lack some. Give it only once no program will repeat those.")
+    private List<String> acceptedGaps = new ArrayList<>();
+
     /** It has a client of its own, so that no payment waits behind the mirror's blocks. */
     Closeable open(Online nodes, boolean isOnce) throws IOException {
         if (payers.isEmpty()) {
@@ -53,7 +60,8 @@ final class PortOptions {
         }
         Session session = nodes.openToSign(Patience.STANDARD);
         try {
-            var server = new PortServer(port, session.client(), session.outbox(), signers);
+            var server = new PortServer(port, session.client(), session.outbox(), signers, acceptedGaps, nodes.home()::warn);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> endInOrder(server)));
             nodes.home()
                     .say("Taking payments at http://127.0.0.1:" + server.port() + ", with the token in "
                             + wallet.path().resolve(PortServer.TOKEN_FILE) + ". See /openapi.json.");
@@ -65,6 +73,14 @@ final class PortOptions {
         } catch (IOException e) {
             session.close();
             throw e;
+        }
+    }
+
+    private static void endInOrder(PortServer server) {
+        try {
+            server.close();
+        } catch (IOException _) {
+            // The next start checks the store against the ledger, as it does after a kill.
         }
     }
 }

@@ -1,8 +1,17 @@
 package coop.tidewater.client.outbox;
 
 import coop.tidewater.client.Fate;
+import coop.tidewater.client.FeedCursor;
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Lists;
 import coop.tidewater.client.Member;
+import coop.tidewater.client.Statement;
+import coop.tidewater.client.outbox.KeyedStore.Gap;
+import coop.tidewater.client.outbox.KeyedStore.KnownFence;
+import coop.tidewater.client.outbox.KeyedStore.KnownFence.State;
+import coop.tidewater.client.outbox.KeyedStore.OlderActions;
+import coop.tidewater.client.outbox.KeyedStore.OlderPayment;
+import coop.tidewater.client.outbox.KeyedStore.Records;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
@@ -10,95 +19,197 @@ import coop.tidewater.protocol.action.Fence;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.roster.HistoryId;
+import coop.tidewater.protocol.state.UsedNumbers;
+import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.tree.Sorts;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
-/** Puts a {@link Fence} before all that a key has signed so far. It blocks. Journal: bug-v4-a-lost-key-in-flight. */
-final class Fencing implements AutoCloseable {
+/**
+ * Puts a {@link Fence} before all that a key has signed so far, and then finds out whether the store has all that earlier runs did for that
+ * account. It has if it knows their fences, and the ledger has used none of their numbers that it lacks. It blocks.
+ * Journal: v5-a-key-is-signed-only-if-it-is-new.
+ */
+record Fencing(LedgerClient client, KeyedStore store, long account, SigningKey key) {
     /** A node that lags, or another device, can make one too low. */
     private static final int MOST_TRIES = 4;
 
-    private final LedgerClient client;
-    private final Outbox outbox;
+    /** Whoever has put up a later fence may pay what is asked of this outbox. */
+    static final class SupersededException extends IOException {
+        private static final long serialVersionUID = 1;
 
-    /** By account, the number of the last fence that was signed here. */
-    private final Map<Long, Long> ownNumbers = new ConcurrentHashMap<>();
-
-    private boolean isClosed;
-
-    Fencing(LedgerClient client, Outbox outbox) {
-        this.client = client;
-        this.outbox = outbox;
+        SupersededException() {
+            super("another mirror has begun to pay with the same signing key, so ask that one,"
+                    + " or restart this one. To run both, give each a key of its own");
+        }
     }
 
-    /** @param wanted are given their chance first */
-    void putUp(long account, SigningKey key, List<Action> wanted) throws IOException {
-        long nextFree = nextFree(account, key);
+    /** @param isFirst of this run. Only that one takes the key over from another mirror */
+    NumberRange putUp(boolean isFirst) throws IOException {
+        client.member(account, key).join();
         if (Version1Forms.versionOf(client.verifier()) < Version.FOURTH) {
             throw new IOException("payments by key need a network that has upgraded to version 4");
         }
-        CompletableFuture.allOf(wanted.stream()
-                        .filter(action -> !action.hasExpiredAt(client.clock().newestBlockMillis()))
-                        .map(action -> client.submit(action).handle((_, _) -> true))
-                        .toArray(CompletableFuture<?>[]::new))
-                .join();
-        for (int tries = 0; tries < MOST_TRIES; tries++, nextFree = nextFree(account, key)) {
-            long number = numberAbove(account, nextFree);
-            ownNumbers.put(account, number);
-            Action fence =
-                    new Member(client.verifier().network(), account, key, number, client.clock()).sign(new Fence());
-            if (new Dispatch(client, fence).send() instanceof Fate.Applied(Receipt receipt)) {
-                Verdict verdict = receipt.outcome().verdict();
-                if (verdict == Verdict.DONE) {
-                    return;
-                }
-                if (verdict != Verdict.FENCE_TOO_LOW) {
-                    throw new IOException("earlier payments cannot be fenced off: " + verdict.reason());
-                }
+        giveOpenActionsTheirChance();
+        Optional<OlderActions> older = store.olderActionsOf(account);
+        for (int tries = 0; tries < MOST_TRIES; tries++) {
+            HistoryId history = client.clock().history();
+            int rescues = FeedCursor.now(client).restarts().size();
+            // This is read before the fences. So one that they lack has this slot, and makes this one too low.
+            long nextFree = client.member(account, key).join().nextNumber();
+            long number = NumberRange.fenceAbove(nextFree, store.identity(), rescues);
+            if (fileBeforeSigning(number, older.isPresent(), isFirst) && applies(number, history)) {
+                use(NumberRange.ceilingOf(number), history);
+                closeEarlierRuns(number, older);
+                return new NumberRange(number, history);
             }
         }
         throw new IOException(
                 "earlier payments cannot be fenced off, since another device keeps taking higher numbers");
     }
 
-    /** Whoever has put up a later fence may pay again what is asked of this outbox, so nothing that is signed here may pass that. */
-    void requireNoLaterFenceBelow(long number, long account, PublicKey key) throws IOException {
-        if (Fence.isHighEnough(number, ownNumbers.getOrDefault(account, 0L))) {
-            requireNoLaterFence(account, key);
+    private void giveOpenActionsTheirChance() throws IOException {
+        CompletableFuture.allOf(store.openActionsOf(account).stream()
+                        .filter(action -> !action.hasExpiredAt(client.clock().newestBlockMillis()))
+                        .map(action -> client.submit(action).handle((_, _) -> true))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
+    /**
+     * The ledger keeps only each key's last fence, so what that shows is stored before it is replaced.
+     *
+     * @return false if that number has been a fence, and so the nodes' answer was old
+     */
+    private boolean fileBeforeSigning(long number, boolean isOfVersion4, boolean isFirst) throws IOException {
+        List<KnownFence> known = store.recordsOf(account).fences();
+        if (find(number, known).filter(used -> used.state() != State.SIGNED).isPresent()) {
+            return false;
+        }
+        var more = new ArrayList<>(List.of(new KnownFence(number, key.publicKey(), State.SIGNED, 0)));
+        boolean lacksARun = false;
+        for (Map.Entry<PublicKey, Long> last :
+                Lists.newest(client, Sorts.FENCES, account, PublicKey.nobodys()).toList()) {
+            Optional<State> state = find(last.getValue(), known).map(KnownFence::state);
+            boolean isOfThisKey = last.getKey().equals(key.publicKey());
+            if (state.isEmpty() && isOfThisKey && !isFirst) {
+                throw new SupersededException();
+            }
+            if (state.isEmpty()) {
+                // Another key's is another till's, unless it has this store's tag, or this store is too new to say.
+                lacksARun |= NumberRange.isOf(store.identity(), last.getValue())
+                        || (isOfVersion4
+                                ? isOfThisKey && NumberRange.isTagged(last.getValue())
+                                : isOfThisKey || known.isEmpty());
+                more.add(new KnownFence(last.getValue(), last.getKey(), State.FOREIGN, 0));
+            } else if (state.get() == State.SIGNED) {
+                more.add(new KnownFence(last.getValue(), last.getKey(), State.OPEN, 0));
+            }
+        }
+        store.add(account, new Records(more, gapIf(lacksARun, number, Gap.Extent.ANY_KEY), List.of()));
+        return more.stream().filter(fence -> fence.number() == number).count() == 1;
+    }
+
+    private static Optional<KnownFence> find(long number, List<KnownFence> known) {
+        return known.stream().filter(fence -> fence.number() == number).findFirst();
+    }
+
+    private Optional<Gap> gapIf(boolean isFound, long fence, Gap.Extent extent) {
+        return isFound ? Optional.of(new Gap(store.run(), fence, extent)) : Optional.empty();
+    }
+
+    private boolean applies(long fence, HistoryId history) throws IOException {
+        if (!(send(fence, history) instanceof Fate.Applied(Receipt receipt))) {
+            return false;
+        }
+        Verdict verdict = receipt.outcome().verdict();
+        if (verdict != Verdict.DONE && verdict != Verdict.FENCE_TOO_LOW) {
+            throw new IOException("earlier payments cannot be fenced off: " + verdict.reason());
+        }
+        return verdict == Verdict.DONE;
+    }
+
+    /** By a fence that is too low, which does nothing else. */
+    void use(long number, HistoryId history) throws IOException {
+        if (send(number, history) instanceof Fate.Lapsed) {
+            throw new IOException("an action of the mirror's own has expired");
         }
     }
 
-    void requireNoLaterFence(long account, PublicKey key) throws IOException {
-        Optional<Long> highest = client.readNewest(new Query.OfEntry<>(Sorts.FENCES, account, key))
-                .join()
-                .value();
-        if (highest.orElse(0L) > ownNumbers.getOrDefault(account, 0L)) {
-            throw new IOException("another mirror has begun to pay with the same signing key, so ask that one,"
-                    + " or restart this one. To run both, give each a key of its own");
+    private Fate send(long number, HistoryId history) {
+        Action fence = new Member(client.verifier().network(), account, key, number, client.clock()).sign(new Fence());
+        return fence.history().equals(history) ? new Dispatch(client, fence).send() : new Fate.Lapsed();
+    }
+
+    private void closeEarlierRuns(long fence, Optional<OlderActions> older) throws IOException {
+        Records known = store.recordsOf(account);
+        var changed = new ArrayList<>(List.of(new KnownFence(fence, key.publicKey(), State.OPEN, 0)));
+        boolean lacksKeys = false;
+        for (KnownFence earlier : known.fences()) {
+            if (earlier.state() == State.OPEN && earlier.number() != fence) {
+                lacksKeys |= stands(earlier) && (mayStillPay(earlier) || hasGoneFurther(earlier));
+                changed.add(earlier.in(State.CLOSED));
+            }
+        }
+        Optional<Gap> gap = gapIf(lacksKeys, fence, Gap.Extent.ANY_KEY);
+        if (older.isEmpty()) {
+            store.add(account, new Records(changed, gap, List.of()));
+        } else if (lacksKeys || known.gap().isPresent()) {
+            store.adopt(account, new Records(changed, gap, List.of()));
+        } else {
+            List<OlderPayment> unfiled = OlderPayments.find(client, account, key.publicKey(), older.get());
+            store.adopt(
+                    account,
+                    new Records(changed, gapIf(!unfiled.isEmpty(), fence, Gap.Extent.OLDER_PAYMENTS), unfiled));
         }
     }
 
-    private synchronized long numberAbove(long account, long nextFree) throws IOException {
-        if (isClosed) {
-            throw new IOException("the outbox is closed");
+    /** If a rescue has given it up, all that came after it is gone too, and others may have its slot. */
+    private boolean stands(KnownFence earlier) {
+        return client.readNewest(new Query.OfNumber(account, earlier.number()))
+                        .join()
+                        .value()
+                        .orElseThrow()
+                        .use()
+                != UsedNumbers.Use.FREE;
+    }
+
+    /** A fence stops only its own key. */
+    private boolean mayStillPay(KnownFence earlier) {
+        if (earlier.key().equals(key.publicKey())) {
+            return false;
         }
-        return outbox.reserveFrom(account, Fence.numberAbove(nextFree), 1);
+        var now = client.readNewest(new Query.OfAccount(account)).join();
+        return now.value()
+                .orElseThrow()
+                .accessAt(now.block().timeMillis())
+                .keys()
+                .contains(earlier.key());
     }
 
-    /** It writes nothing more into the outbox's folder. */
-    @Override
-    public synchronized void close() {
-        isClosed = true;
+    private boolean hasGoneFurther(KnownFence earlier) {
+        long from = Math.max(earlier.highest() + 1, NumberRange.firstAfter(earlier.number()));
+        long until = NumberRange.ceilingOf(earlier.number());
+        var query = new Query.OfNumber(account, from);
+        Answer answer = client.answer(query).join();
+        if (answer.open(query).orElseThrow().use() != UsedNumbers.Use.RETIRED) {
+            return query.firstUsedIn(answer).orElse(until) < until;
+        }
+        return Statement.unopened(client, account)
+                .map(StatementLine::number)
+                .takeWhile(number -> number != earlier.number())
+                .anyMatch(number -> number >= from && number < until);
     }
 
-    private long nextFree(long account, SigningKey key) {
-        return client.member(account, key).join().nextNumber();
+    Query<Long> lastFence() {
+        return new Query.OfEntry<>(Sorts.FENCES, account, key.publicKey());
     }
 }

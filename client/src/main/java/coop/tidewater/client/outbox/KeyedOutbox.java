@@ -1,109 +1,145 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Deadline;
 import coop.tidewater.client.Ending;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
-import coop.tidewater.client.LedgerClock;
 import coop.tidewater.client.Member;
+import coop.tidewater.client.outbox.KeyedPayer.Checked;
 import coop.tidewater.client.outbox.KeyedStore.Filed;
+import coop.tidewater.client.outbox.KeyedStore.Gap;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.roster.HistoryId;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
- * An {@link Outbox} for a caller who names each request with a key. It plans, seals, numbers and sends as that does. But the key says what
- * is a repeat, so equal payments under two keys are two, and thousands can share one write to the disk. It blocks, and is thread-safe.
+ * An {@link Outbox} for a caller who names each request with a key. It plans, seals and sends as that does. But the key says what is a
+ * repeat, so equal payments under two keys are two, and thousands can share one write to the disk. It blocks, and is thread-safe.
  *
- * <p>An action is stored under its key before it is sent. Only the call that first used a key signs for it, and it signs again only once
- * the stored action is proved never to apply. So a key does at most one thing, and no answer changes, unless a rescue undoes it.
+ * <p>It signs for a key that the store lacks only if that is proved new: the caller has made it during this {@link #run}, or {@link Fencing} has
+ * found that the store has all earlier keys. An action is stored under its key before it is sent, and another is signed only by the same call,
+ * once the first is proved never to apply. So a key does at most one thing, and no answer changes, unless a rescue undoes it.
  */
 public final class KeyedOutbox implements AutoCloseable {
-    /** Another device that signs for the same account takes a number now and then. */
+    /** It takes a device that picks its numbers by hand, or a new fence of this run's. */
     private static final int MOST_DISPLACEMENTS = 5;
 
-    /** Nothing was done, since the key was first used for something else. */
-    public static final class KeyTakenException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        KeyTakenException() {
-            super("that key was first used for another request");
-        }
-    }
+    /**
+     * @param digest the same for each repeat
+     * @param intent is asked only if the key is new, with the signer's key. Nothing is filed if it throws, or the outbox refuses it
+     * @param run the {@link #run} that the caller saw before it made the key
+     */
+    public record Request(
+            String key,
+            Hash digest,
+            long signer,
+            Operation.Transfer terms,
+            Function<SigningKey, Intention> intent,
+            Optional<String> run,
+            Optional<Deadline> deadline) {}
 
     private record Flight(Optional<Hash> request, CompletableFuture<Optional<Filed>> result) {}
+
+    private record Numbered(Filed filed, long number, HistoryId history, KeyedStore.Write write) {}
+
+    private interface Filing {
+        Filed with(long number);
+    }
 
     private final LedgerClient client;
     private final Outbox outbox;
     private final KeyedStore store;
-    private final NumberBlocks numbers;
     private final NamedLines lines;
-    private final Fencing fencing;
-    private final LostKeys lostKeys;
+    private final Map<Long, SigningKey> signers;
+    private final Map<Long, KeyedPayer> payers = new HashMap<>();
     private final Map<String, Flight> flights = new ConcurrentHashMap<>();
 
-    /** @param signers by account */
-    public KeyedOutbox(LedgerClient client, Outbox outbox, KeyedStore store, Map<Long, SigningKey> signers) {
+    /**
+     * @param signers by account
+     * @param onGap hears of each account whose keys the store may lack
+     */
+    public KeyedOutbox(
+            LedgerClient client,
+            Outbox outbox,
+            KeyedStore store,
+            Map<Long, SigningKey> signers,
+            BiConsumer<Long, Gap> onGap) {
         this.client = client;
         this.outbox = outbox;
         this.store = store;
-        this.fencing = new Fencing(client, outbox);
-        this.numbers = new NumberBlocks(outbox, fencing);
         this.lines = new NamedLines(client);
-        this.lostKeys = new LostKeys(client, fencing, store, signers);
+        this.signers = Map.copyOf(signers);
+        signers.forEach((account, key) -> payers.put(
+                account,
+                new KeyedPayer(outbox, new Fencing(client, store, account, key), gap -> onGap.accept(account, gap))));
     }
 
-    /** Begins to look for lost keys, which the first request would have to wait for. */
+    /** Begins to put up the fences, which the first request would have to wait for. */
     public void prepare() {
-        lostKeys.beginSearches();
+        payers.values().forEach(KeyedPayer::beginCheck);
     }
 
     /** Ends what {@link #prepare} has begun. */
     @Override
     public void close() {
-        fencing.close();
+        payers.values().forEach(KeyedPayer::close);
+    }
+
+    /** A key that comes with this name is signed by no other run, whatever becomes of the store. */
+    public String run() {
+        return store.run().name();
     }
 
     /**
      * Gives what is filed under the key, with its ending. After any failure, call it again with the same key.
      *
-     * @param request a hash that is the same for each repeat
-     * @param intent is asked only if the key is new. Nothing is filed if it throws, or the outbox refuses it
+     * @throws KeyException if the request is not taken
      */
-    public Filed perform(String key, Hash request, long signer, Supplier<Intention> intent, Optional<Deadline> deadline)
-            throws IOException {
-        return inTurn(key, Optional.of(request), () -> {
-                    Optional<Filed> earlier = store.find(key);
-                    if (earlier.filter(filed -> !filed.request().equals(request))
+    public Filed perform(Request asked) throws IOException {
+        return inTurn(asked.key, Optional.of(asked.digest), () -> {
+                    Optional<Filed> earlier = store.find(asked.key);
+                    if (earlier.filter(filed -> !filed.request().equals(asked.digest))
                             .isPresent()) {
-                        throw new KeyTakenException();
+                        throw new KeyException(
+                                KeyException.Reason.TAKEN, "that key was first used for another request");
                     }
-                    return Optional.of(
-                            earlier.isPresent()
-                                    ? finish(key, earlier.get())
-                                    : begin(key, request, signer, intent, deadline));
+                    return Optional.of(earlier.isPresent() ? finish(asked.key, earlier.get()) : begin(asked));
                 })
                 .orElseThrow();
     }
 
-    /** The same, but it signs nothing. Empty if nothing is filed under that key so far. */
-    public Optional<Filed> outcomeOf(String key) throws IOException {
+    /** The same, but it signs nothing. Empty only if it is proved that no request with that key has been taken so far. */
+    public Optional<Filed> outcomeOf(String key, Optional<String> run) throws IOException {
         return inTurn(key, Optional.empty(), () -> {
             Optional<Filed> earlier = store.find(key);
-            return earlier.isPresent() ? Optional.of(finish(key, earlier.get())) : earlier;
+            if (earlier.isPresent()) {
+                return Optional.of(finish(key, earlier.get()));
+            }
+            if (!isThis(run)) {
+                for (KeyedPayer payer : payers.values()) {
+                    Checked checked = payer.checked(Optional.empty());
+                    requireUnused(key, Optional.empty(), run, checked);
+                    payer.requireNoLaterFence(checked);
+                }
+            }
+            return earlier;
         });
     }
 
@@ -115,7 +151,7 @@ public final class KeyedOutbox implements AutoCloseable {
             Optional<Throwable> failure = other.result
                     .handle((_, thrown) -> Optional.ofNullable(thrown))
                     .join();
-            if (other.request.equals(request)) {
+            if (other.request.equals(request) && request.isPresent()) {
                 return failure.isPresent() ? UnsignedAction.rethrow(failure.get()) : other.result.join();
             }
         }
@@ -131,45 +167,138 @@ public final class KeyedOutbox implements AutoCloseable {
         }
     }
 
-    private Filed begin(String key, Hash request, long signer, Supplier<Intention> intent, Optional<Deadline> deadline)
+    private boolean isThis(Optional<String> run) {
+        return run.equals(Optional.of(run()));
+    }
+
+    /** For a key that the store lacks, and that may be from before this run. */
+    private void requireUnused(String key, Optional<Operation.Transfer> terms, Optional<String> run, Checked checked)
             throws IOException {
-        var filed = new Filed(request, Optional.empty(), Optional.empty(), Optional.of(Ending.Never.UNSENT));
-        var isUnpaid = new AtomicBoolean();
+        boolean isUnused = run.isPresent()
+                ? store.runNamed(run.get()).filter(checked::hasAllSince).isPresent()
+                : !checked.mayLack(key, terms);
+        if (!isUnused) {
+            throw cannotTell(checked);
+        }
+    }
+
+    private static KeyException cannotTell(Checked checked) {
+        return new KeyException(
+                KeyException.Reason.CANNOT_TELL,
+                "the mirror's store may lack what became of that key"
+                        + checked.gap()
+                                .map(gap -> ", as run " + gap.foundBy().name() + " has found")
+                                .orElse(""));
+    }
+
+    private Filed begin(Request asked) throws IOException {
+        KeyedPayer payer = payers.get(asked.signer);
+        SigningKey key = signers.get(asked.signer);
+        if (payer == null || key == null) {
+            throw new KeyException(KeyException.Reason.NO_SIGNER, noKeyFor(asked.signer));
+        }
+        var filed = new Filed(asked.digest, Optional.empty(), Optional.empty(), Optional.of(Ending.Never.UNSENT));
+        if (!isThis(asked.run)) {
+            requireUnused(asked.key, Optional.of(asked.terms), asked.run, payer.checked(asked.deadline));
+            if (asked.run.isPresent()) {
+                // Its own run may have said so already, to a caller who then paid in another way.
+                return unpaid(asked, payer, filed);
+            }
+        }
         for (int displacements = 0; ; ) {
             var opening = new AtomicReference<Opening>();
-            var mark = new AtomicInteger();
             UnsignedAction draft;
             try {
-                draft = UnsignedAction.inTime(client, deadline, () -> {
-                    Intention meant = intent.get();
-                    mark.set(LostKeys.markOf(key, meant.key()));
-                    lostKeys.requireUnpaid(meant, mark.get());
-                    isUnpaid.set(true);
-                    return outbox.draftAnew(meant, numbers, lines, opening::set);
+                draft = UnsignedAction.inTime(client, asked.deadline, () -> {
+                    Intention meant = asked.intent.apply(key);
+                    var _ = payer.checked(Optional.empty());
+                    return outbox.draftAnew(meant, lines, opening::set);
                 });
             } catch (OutboxException e) {
                 if (!(e.reason() instanceof OutboxException.TooLate)) {
                     throw e;
                 }
-                if (!isUnpaid.get() && lostKeys.mayHaveLostAny(signer)) {
-                    throw new IOException("there was no time to see whether the statement shows it as paid before", e);
-                }
-                // Or a copy of this request that comes late would pay what its caller was told is unpaid.
-                store.put(key, filed);
-                return filed;
+                return unpaid(asked, payer, filed);
             }
-            LedgerClock clock = client.clock();
-            Action action = draft.sign(deadline.map(end -> clock.expiryFor(end, mark.get()))
-                    .orElseGet(() -> LedgerClock.marked(clock.expiryAfter(Member.LIFETIME), mark.get())));
-            filed = new Filed(request, Optional.of(action), Optional.ofNullable(opening.get()), Optional.empty());
-            store.put(key, filed);
+            Checked checked = payer.checked(asked.deadline);
+            Optional<Numbered> signed = file(
+                    asked,
+                    checked,
+                    number -> new Filed(
+                            asked.digest,
+                            Optional.of(sign(asked, key, number, draft.operation())),
+                            Optional.ofNullable(opening.get()),
+                            Optional.empty()));
+            if (signed.isEmpty()) {
+                continue;
+            }
+            Action action = signed.get().filed.action().orElseThrow();
+            if (!action.history().equals(signed.get().history)) {
+                throw new IOException("the network has been rescued just now");
+            }
             Fate fate = new Dispatch(client, action).settle();
-            filed = filed.endedBy(Ending.of(action, fate));
-            if (hasLostItsNumber(fate) && ++displacements <= MOST_DISPLACEMENTS) {
-                numbers.giveUpBlockOf(action);
-            } else if (deadline.filter(end -> client.hasLapsedEarly(action, fate, end))
+            filed = signed.get().filed.endedBy(Ending.of(action, fate));
+            if (fate instanceof Fate.Lapsed && !action.hasExpiredAt(client.clock().newestBlockMillis())) {
+                checked.numbers().giveUp(); // The account has retired them, or a rescue has come.
+            }
+            if (hasLostItsNumber(fate)) {
+                payer.requireNoLaterFence(payer.checked(Optional.empty()));
+                if (++displacements > MOST_DISPLACEMENTS) {
+                    return unpaid(asked, payer, filed);
+                }
+            } else if (fate instanceof Fate.Applied) {
+                return noted(asked.key, filed);
+            } else if (asked.deadline
+                    .filter(end -> client.hasLapsedEarly(action, fate, end))
                     .isEmpty()) {
-                return noted(key, filed);
+                return unpaid(asked, payer, filed);
+            }
+        }
+    }
+
+    private static String noKeyFor(long account) {
+        return "the mirror was not started with --pay-as a key of " + AccountName.of(account);
+    }
+
+    private Action sign(Request asked, SigningKey key, long number, Operation operation) {
+        var member = new Member(client.verifier().network(), asked.signer, key, number, client.clock());
+        return asked.deadline
+                .map(end -> member.sign(operation, client.clock().expiryFor(end)))
+                .orElseGet(() -> member.sign(operation));
+    }
+
+    /** It is on the disk with the next number, or else those numbers serve no more. */
+    private Optional<Numbered> file(Request asked, Checked checked, Filing filing) throws IOException {
+        HistoryId history = client.clock().history();
+        Optional<Numbered> taken = checked.numbers().withNext(history, number -> {
+            Filed filed = filing.with(number);
+            return new Numbered(
+                    filed, number, history, store.put(asked.key, filed, asked.signer, OptionalLong.of(number)));
+        });
+        if (taken.isPresent()) {
+            taken.get().write.await();
+        }
+        return taken;
+    }
+
+    /** It is stored before it is said, or a copy of the request that comes late would pay what its caller was told is unpaid. */
+    private Filed unpaid(Request asked, KeyedPayer payer, Filed ended) throws IOException {
+        if (asked.run.isPresent()) {
+            store.put(asked.key, ended, asked.signer, OptionalLong.empty()).await();
+            return ended;
+        }
+        // Any run could sign a key that names none, so the ledger is to show that this one has had it.
+        while (true) {
+            Checked checked = payer.checked(asked.deadline);
+            if (ended.action().isPresent()) {
+                payer.requireNoLaterFence(checked);
+            } else {
+                payer.glanceForALaterFence(checked);
+            }
+            Optional<Numbered> taken = file(asked, checked, _ -> ended);
+            if (taken.isPresent()) {
+                payer.leaveATrace(taken.get().number, taken.get().history);
+                return ended;
             }
         }
     }
@@ -187,14 +316,24 @@ public final class KeyedOutbox implements AutoCloseable {
             return filed;
         }
         Action action = filed.action().orElseThrow();
-        lostKeys.search(action.signer());
         Fate fate = new Dispatch(client, action).settle();
-        if (fate instanceof Fate.Lapsed || hasLostItsNumber(fate)) {
-            fencing.requireNoLaterFence(action.signer(), action.key());
-            // An old copy of the store lacks the action that was signed in its place.
-            lostKeys.requireUnpaid(action, filed.opening());
+        if (ending == null && (fate instanceof Fate.Lapsed || hasLostItsNumber(fate))) {
+            requireNoOtherInPlaceOf(key, action);
         }
         return noted(key, filed.endedBy(Ending.of(action, fate)));
+    }
+
+    /** An old copy of the store lacks the action that was signed in its place. */
+    private void requireNoOtherInPlaceOf(String key, Action spent) throws IOException {
+        KeyedPayer payer = payers.get(spent.signer());
+        if (payer == null) {
+            throw new IOException(noKeyFor(spent.signer()));
+        }
+        Checked checked = payer.checked(Optional.empty());
+        payer.requireNoLaterFence(checked);
+        if (checked.mayLackASuccessorOf(key, spent)) {
+            throw cannotTell(checked);
+        }
     }
 
     /** Any answer tells of the rescues that there have been since. */
@@ -207,7 +346,8 @@ public final class KeyedOutbox implements AutoCloseable {
 
     private Filed noted(String key, Filed ended) {
         try {
-            store.put(key, ended);
+            store.put(key, ended, ended.action().orElseThrow().signer(), OptionalLong.empty())
+                    .await();
         } catch (IOException _) {
             // A repeat proves the same again, from the stored action.
         }

@@ -4,11 +4,17 @@ import coop.tidewater.client.Ending;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 
-/** What a {@link KeyedOutbox} keeps under each key. It serves one outbox, from any number of threads, and forgets nothing. */
+/**
+ * What a {@link KeyedOutbox} keeps. It serves one outbox, from any number of threads, and forgets nothing. Writes reach the disk in the
+ * order in which they were begun. One that throws may be there or not.
+ */
 public interface KeyedStore {
     /**
      * @param request the hash of what was asked for
@@ -22,22 +28,79 @@ public interface KeyedStore {
         }
     }
 
-    /** A payment on the ledger that is under no key here: another device's, or one that was made since this copy of the store. */
-    record Unfiled(long position, long timeMillis, long payee, long amount) {}
+    /** One opening of the store. Its name is random, and later runs have higher numbers. */
+    record Run(long number, String name) {}
+
+    /** @param highest of the numbers in its {@link NumberRange} that keys have taken here, or 0 */
+    record KnownFence(long number, PublicKey key, KnownFence.State state, long highest) {
+        public enum State {
+            /** It may never have applied. */
+            SIGNED,
+            /** It has applied, and a later copy of the store may have taken more of its numbers. */
+            OPEN,
+            /** Its run ended in order, or has been checked against the ledger. */
+            CLOSED,
+            /** Another store has signed it. */
+            FOREIGN
+        }
+
+        KnownFence in(State next) {
+            return new KnownFence(number, key, next, highest);
+        }
+    }
 
     /**
-     * @param timeMillis of the newest of the signer's receipts here, or 0
-     * @param open its actions that have no ending
+     * The store may lack keys of that account from before that run.
+     *
+     * @param fence those keys' actions have lower numbers
      */
-    record Extent(long timeMillis, List<Action> open) {}
+    record Gap(Run foundBy, long fence, Gap.Extent extent) {
+        public enum Extent {
+            ANY_KEY,
+            /** Only those that an {@link OlderPayment} may be of. */
+            OLDER_PAYMENTS,
+            /** The operator has said that no program will repeat one. */
+            ACCEPTED
+        }
+    }
 
-    Extent extentOf(long signer) throws IOException;
+    /** A payment from the time of version 4's port, which is under no key here. That port ended each expiry in a mark of the key. */
+    record OlderPayment(PublicKey key, int mark, long payee, long amount) {}
 
-    /** Keeps these, and gives all of the signer's that have been kept and are that recent. */
-    List<Unfiled> addUnfiled(long signer, List<Unfiled> found, long sinceMillis) throws IOException;
+    /** What version 4's port had stored of one account, with the time of its newest receipt, or 0. */
+    record OlderActions(Set<Long> numbers, Set<PublicKey> keys, long newestMillis) {}
+
+    /** What is stored of one account, beside its keys. */
+    record Records(List<KnownFence> fences, Optional<Gap> gap, List<OlderPayment> olderPayments) {}
+
+    interface Write {
+        /** Until it is on the disk. */
+        void await() throws IOException;
+    }
+
+    Run run();
+
+    Optional<Run> runNamed(String name) throws IOException;
+
+    /** Random, and the same in each copy of the file. */
+    long identity();
 
     Optional<Filed> find(String key) throws IOException;
 
-    /** It is on the disk when this returns. If it throws, it may be there or not. */
-    void put(String key, Filed filed) throws IOException;
+    /** @param number that the key takes, of an open fence of that account */
+    Write put(String key, Filed filed, long account, OptionalLong number) throws IOException;
+
+    /** The account's actions that have no ending. */
+    List<Action> openActionsOf(long account) throws IOException;
+
+    Records recordsOf(long account) throws IOException;
+
+    /** Empty unless version 4 wrote the store, and this account's payments of that time are yet to be {@linkplain #adopt adopted}. */
+    Optional<OlderActions> olderActionsOf(long account) throws IOException;
+
+    /** Adds them, all at once. A fence that it has already gets the new state and key, and a gap replaces the one before. */
+    void add(long account, Records more) throws IOException;
+
+    /** The same, and the account has no {@link #olderActionsOf} from then on. */
+    void adopt(long account, Records more) throws IOException;
 }

@@ -336,11 +336,10 @@ public final class Outbox {
         return draft(intent, decision.operation(), number, payer -> PublicNames.linesOf(client, payer), folder::keep);
     }
 
-    /** For a {@link KeyedOutbox}, which knows that it is no repeat. */
-    UnsignedAction draftAnew(Intention intent, NumberBlocks numbers, NamedLines lines, Openings openings)
-            throws IOException {
+    /** For a {@link KeyedOutbox}, which knows that it is no repeat, and numbers it itself. */
+    UnsignedAction draftAnew(Intention intent, NamedLines lines, Openings openings) throws IOException {
         Operation operation = newAfter(Optional.empty(), intent, false).operation();
-        return draft(intent, operation, numbers.next(intent), lines, openings);
+        return draft(intent, operation, 0, lines, openings);
     }
 
     private UnsignedAction draft(

@@ -7,8 +7,8 @@
  * Dispatch         takes one signed action to a proved end
  * OutboxFolder     the files, written by WholeFile
  * Sent             the answer; OutboxException says why there is none
- * KeyedOutbox      the same for requests that their caller names, in a KeyedStore, with NumberBlocks and NamedLines
- * LostKeys         knows the repeat of a payment that an old copy of that store lacks
+ * KeyedOutbox      the same for requests that their caller names, in a KeyedStore, with a KeyedPayer for each account, and NamedLines
+ * Fencing          gives it a NumberRange, and finds out whether that store lacks keys; OlderPayments does so for a store of version 4
  * </pre>
  */
 package coop.tidewater.client.outbox;

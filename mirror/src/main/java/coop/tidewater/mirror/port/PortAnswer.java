@@ -1,9 +1,8 @@
 package coop.tidewater.mirror.port;
 
-import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Due;
 import coop.tidewater.client.Ending;
-import coop.tidewater.client.outbox.KeyedOutbox;
+import coop.tidewater.client.outbox.KeyException;
 import coop.tidewater.client.outbox.KeyedStore;
 import coop.tidewater.client.outbox.OutboxException;
 import coop.tidewater.protocol.action.Action;
@@ -68,9 +67,23 @@ record PortAnswer(int status, ObjectNode json) {
     static PortAnswer of(Throwable failure) {
         return switch (failure) {
             case CompletionException wrapped when wrapped.getCause() != null -> of(wrapped.getCause());
-            case KeyedOutbox.KeyTakenException taken -> error(422, "key-taken", String.valueOf(taken.getMessage()));
+            case KeyException refused -> of(refused);
             case OutboxException refused -> of(refused);
             default -> error(503, "unknown", failure.getMessage() + REPEAT);
+        };
+    }
+
+    private static PortAnswer of(KeyException refused) {
+        String detail = String.valueOf(refused.getMessage());
+        return switch (refused.reason()) {
+            case TAKEN -> error(422, "key-taken", detail);
+            case NO_SIGNER -> error(403, "no-key", detail);
+            case CANNOT_TELL ->
+                error(
+                        409,
+                        "cannot-tell",
+                        detail + ". See on the payer's statement whether it has paid. A new key needs the header "
+                                + PortServer.RUN_HEADER + ", or else the mirror needs --accept-gap");
         };
     }
 
@@ -89,17 +102,12 @@ record PortAnswer(int status, ObjectNode json) {
                 PortAnswer answer = error(
                         409,
                         "paid-before",
-                        "the statement shows the very same payment, which " + PortServer.STORE_FILE
-                                + " lacks. If you mean one more, give it another key and reference");
+                        "the statement shows the very same payment. If you mean one more, give it another key and reference");
                 answer.json.put("position", line.position());
                 yield answer;
             }
             default -> error(503, "unknown", refused.getMessage() + REPEAT);
         };
-    }
-
-    static PortAnswer noKeyFor(long account) {
-        return error(403, "no-key", "the mirror was not started with --pay-as a key of " + AccountName.of(account));
     }
 
     static PortAnswer malformed(IllegalArgumentException why) {

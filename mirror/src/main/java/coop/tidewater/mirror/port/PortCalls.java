@@ -13,7 +13,6 @@ import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,30 +41,31 @@ final class PortCalls {
         }
     }
 
+    /** What a request says of all its operations. */
+    record Call(Optional<String> run, Optional<Deadline> deadline) {}
+
     private record Keyed(String key, PortOperation operation) {}
 
     private final LedgerClient client;
     private final KeyedOutbox outbox;
-    private final Map<Long, SigningKey> signers;
     private final Semaphore room = new Semaphore(MAX_OPEN);
 
-    PortCalls(LedgerClient client, KeyedOutbox outbox, Map<Long, SigningKey> signers) {
+    PortCalls(LedgerClient client, KeyedOutbox outbox) {
         this.client = client;
         this.outbox = outbox;
-        this.signers = signers;
     }
 
-    PortAnswer perform(String key, JsonNode operation, Optional<Deadline> deadline) {
-        return perform(new Keyed(checked(key), PortOperation.of(operation)), deadline);
+    PortAnswer perform(String key, JsonNode operation, Call call) {
+        return perform(new Keyed(checked(key), PortOperation.of(operation)), call);
     }
 
     /** The whole list is checked before any of it is signed. Each then succeeds or fails by itself, in any order. */
-    List<PortAnswer> performAll(JsonNode items, Optional<Deadline> deadline) {
+    List<PortAnswer> performAll(JsonNode items, Call call) {
         require(items.isArray() && items.size() <= MAX_BATCH, "a batch is a JSON array of at most " + MAX_BATCH);
         var keys = new HashSet<String>();
         List<Keyed> all = items.valueStream().map(item -> itemOf(item, keys)).toList();
         return all.stream()
-                .map(each -> CompletableFuture.supplyAsync(() -> perform(each, deadline), Thread::startVirtualThread))
+                .map(each -> CompletableFuture.supplyAsync(() -> perform(each, call), Thread::startVirtualThread))
                 .toList()
                 .stream()
                 .map(CompletableFuture::join)
@@ -84,22 +84,21 @@ final class PortCalls {
         }
     }
 
-    private PortAnswer perform(Keyed asked, Optional<Deadline> deadline) {
-        PortAnswer answer = answering(() -> PortAnswer.of(outbox.perform(
+    private PortAnswer perform(Keyed asked, Call call) {
+        PortOperation operation = asked.operation;
+        PortAnswer answer = answering(() -> PortAnswer.of(outbox.perform(new KeyedOutbox.Request(
                 asked.key,
-                asked.operation.digest(),
-                asked.operation.from(),
-                () -> intentionOf(asked.operation),
-                deadline)));
+                operation.digest(),
+                operation.from(),
+                operation.terms(),
+                key -> intentionOf(operation, key),
+                call.run,
+                call.deadline))));
         answer.json().put("key", asked.key);
         return answer;
     }
 
-    private Intention intentionOf(PortOperation operation) {
-        SigningKey key = signers.get(operation.from());
-        if (key == null) {
-            throw new Unfit(PortAnswer.noKeyFor(operation.from()));
-        }
+    private Intention intentionOf(PortOperation operation, SigningKey key) {
         try {
             return operation.intentionOf(key, client);
         } catch (IllegalArgumentException e) {
@@ -107,9 +106,9 @@ final class PortCalls {
         }
     }
 
-    PortAnswer outcomeOf(String key) {
+    PortAnswer outcomeOf(String key, Optional<String> run) {
         checked(key);
-        PortAnswer answer = answering(() -> outbox.outcomeOf(key)
+        PortAnswer answer = answering(() -> outbox.outcomeOf(key, run)
                 .map(PortAnswer::of)
                 .orElseGet(() -> PortAnswer.error(404, "not-found", "no request with that key has been taken so far")));
         answer.json().put("key", key);
@@ -118,7 +117,7 @@ final class PortCalls {
 
     /** For {@code commons verify}. */
     Optional<byte[]> receiptFileOf(String key) throws IOException {
-        Optional<KeyedStore.Filed> filed = outbox.outcomeOf(checked(key));
+        Optional<KeyedStore.Filed> filed = outbox.outcomeOf(checked(key), Optional.empty());
         return filed.flatMap(KeyedStore.Filed::ending).orElse(null) instanceof Ending.Applied applied
                 ? Optional.of(client.fileOf(
                                 applied.action(),

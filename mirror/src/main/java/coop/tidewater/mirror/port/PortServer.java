@@ -6,14 +6,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Deadline;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.outbox.KeyedOutbox;
+import coop.tidewater.client.outbox.KeyedStore;
 import coop.tidewater.client.outbox.Outbox;
 import coop.tidewater.client.outbox.OutboxFolder;
 import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.mirror.http.SmallServer;
 import coop.tidewater.protocol.crypto.SigningKey;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -27,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
@@ -38,6 +43,7 @@ import tools.jackson.databind.JsonNode;
 public final class PortServer implements AutoCloseable {
     public static final String TOKEN_FILE = "port.token";
     public static final String STORE_FILE = "port.db";
+    static final String RUN_HEADER = "Port-Run";
 
     private static final int MAX_BODY_BYTES = 1 << 20;
     private static final int LEAST_TOKEN_CHARACTERS = 32;
@@ -45,9 +51,14 @@ public final class PortServer implements AutoCloseable {
     private static final Pattern LOCAL_HOST = Pattern.compile("(?i)(127\\.0\\.0\\.1|localhost)(:[0-9]{1,5})?");
     private static final Pattern BEARER = Pattern.compile("(?i)bearer (.*)");
     private static final Pattern OF_KEY = Pattern.compile("/v1/operations/([^/]*)(/receipt)?");
+    private static final Pattern RUN = Pattern.compile("[0-9a-f]{16}");
     private static final Pattern DEADLINE = Pattern.compile("deadline=([0-9]{1,9})");
 
-    private record Served(int status, String type, byte[] body) {
+    private record Served(int status, String type, long length, InputStream body) {
+        Served(int status, String type, byte[] body) {
+            this(status, type, body.length, new ByteArrayInputStream(body));
+        }
+
         static Served of(PortAnswer answer) {
             return of(answer.status(), answer.json());
         }
@@ -62,20 +73,38 @@ public final class PortServer implements AutoCloseable {
     }
 
     private final byte[] token;
+    private final Path copyFile;
+    private final Semaphore copying = new Semaphore(1);
+    private boolean isClosed;
     private final SqliteKeys store;
     private final KeyedOutbox keyed;
     private final PortCalls calls;
     private final HttpServer server;
 
-    /** @param signers by account. The outbox's folder gets the token and the store */
-    public PortServer(int port, LedgerClient client, Outbox outbox, Map<Long, SigningKey> signers) throws IOException {
+    /**
+     * @param signers by account. The outbox's folder gets the token and the store
+     * @param acceptedGaps names of the runs that found them
+     * @param warn hears, on any thread, of each account whose keys the store may lack
+     */
+    public PortServer(
+            int port,
+            LedgerClient client,
+            Outbox outbox,
+            Map<Long, SigningKey> signers,
+            List<String> acceptedGaps,
+            Consumer<String> warn)
+            throws IOException {
         Path folder = outbox.folder().path();
         signers.forEach(client::readAs);
         token = tokenIn(folder).getBytes(UTF_8);
-        store = new SqliteKeys(folder.resolve(STORE_FILE), client.verifier().network());
-        keyed = new KeyedOutbox(client, outbox, store, signers);
-        calls = new PortCalls(client, keyed, signers);
+        store = new SqliteKeys(folder.resolve(STORE_FILE), client.verifier().network(), signers.keySet());
+        copyFile = folder.resolve(STORE_FILE + ".unfinished-backup");
+        keyed = new KeyedOutbox(client, outbox, store, signers, (account, gap) -> warn.accept(warningOf(account, gap)));
+        calls = new PortCalls(client, keyed);
         try {
+            for (String run : acceptedGaps) {
+                store.acceptGapsFoundBy(run);
+            }
             server = SmallServer.start(
                     new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port), "/", this::serve);
         } catch (IOException e) {
@@ -83,6 +112,12 @@ public final class PortServer implements AutoCloseable {
             throw new IOException("port " + port + " cannot be opened: " + e.getMessage(), e);
         }
         keyed.prepare();
+    }
+
+    private static String warningOf(long account, KeyedStore.Gap gap) {
+        return ("%s may lack keys that %s has paid with, so a key that it does not know gets 409 unless it comes with the header %s."
+                        + " Once no program will repeat such a key from before now, restart with --accept-gap %s")
+                .formatted(STORE_FILE, AccountName.of(account), RUN_HEADER, gap.foundBy().name());
     }
 
     private static String tokenIn(Path folder) throws IOException {
@@ -112,14 +147,16 @@ public final class PortServer implements AutoCloseable {
             } catch (IllegalArgumentException e) {
                 served = Served.of(PortAnswer.malformed(e));
             }
-            Headers headers = exchange.getResponseHeaders();
-            headers.set("content-type", served.type);
-            headers.set("x-content-type-options", "nosniff");
-            headers.set("cache-control", "no-store");
-            boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
-            exchange.sendResponseHeaders(served.status, hasBody ? served.body.length : -1);
-            if (hasBody) {
-                exchange.getResponseBody().write(served.body);
+            try (InputStream body = served.body) {
+                Headers headers = exchange.getResponseHeaders();
+                headers.set("content-type", served.type);
+                headers.set("x-content-type-options", "nosniff");
+                headers.set("cache-control", "no-store");
+                boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
+                exchange.sendResponseHeaders(served.status, hasBody ? served.length : -1);
+                if (hasBody) {
+                    body.transferTo(exchange.getResponseBody());
+                }
             }
         }
     }
@@ -146,7 +183,14 @@ public final class PortServer implements AutoCloseable {
         }
         Matcher ofKey = OF_KEY.matcher(path);
         if (method.equals("GET") && ofKey.matches()) {
-            return ofKey.group(2) == null ? Served.of(calls.outcomeOf(ofKey.group(1))) : receiptOf(ofKey.group(1));
+            PortAnswer answer = calls.outcomeOf(ofKey.group(1), runIn(headers));
+            return ofKey.group(2) == null ? Served.of(answer) : receiptOf(ofKey.group(1), answer);
+        }
+        if (method.equals("GET") && path.equals("/v1/run")) {
+            return Served.of(200, Map.of("run", keyed.run()));
+        }
+        if (method.equals("GET") && path.equals("/v1/backup")) {
+            return backup();
         }
         if (method.equals("POST") && (path.equals("/v1/operations") || path.equals("/v1/batch"))) {
             return perform(exchange, path.equals("/v1/batch"));
@@ -155,9 +199,10 @@ public final class PortServer implements AutoCloseable {
     }
 
     private Served perform(HttpExchange exchange, boolean isBatch) throws IOException {
-        Optional<Deadline> deadline =
-                Optional.ofNullable(exchange.getRequestURI().getQuery()).map(PortServer::deadlineIn);
         Headers headers = exchange.getRequestHeaders();
+        var call = new PortCalls.Call(
+                runIn(headers),
+                Optional.ofNullable(exchange.getRequestURI().getQuery()).map(PortServer::deadlineIn));
         byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
         if (body.length > MAX_BODY_BYTES) {
             return Served.error(413, "too-large", "a body has at most " + MAX_BODY_BYTES + " bytes");
@@ -169,18 +214,50 @@ public final class PortServer implements AutoCloseable {
         if (isBatch) {
             return Served.of(
                     207,
-                    calls.performAll(json, deadline).stream()
+                    calls.performAll(json, call).stream()
                             .map(PortAnswer::json)
                             .toList());
         }
         // The standard for this header puts its value in quotes.
         String key = only("idempotency-key", headers).replaceFirst("^\"(.*)\"$", "$1");
         require(!key.isEmpty(), "send one header 'Idempotency-Key', with a name that you give to this payment alone");
-        return Served.of(calls.perform(key, json, deadline));
+        return Served.of(calls.perform(key, json, call));
     }
 
-    private Served receiptOf(String key) {
-        PortAnswer answer = calls.outcomeOf(key);
+    private static Optional<String> runIn(Headers headers) {
+        Optional<String> run = Optional.of(only(RUN_HEADER, headers)).filter(_ -> headers.containsKey(RUN_HEADER));
+        require(
+                run.stream().allMatch(RUN.asMatchPredicate()),
+                "send at most one header '" + RUN_HEADER + "', with what /v1/run gave before you made the key");
+        return run;
+    }
+
+    /** The file has lost its name before it is sent, so nothing of it is left. */
+    private Served backup() {
+        if (!copying.tryAcquire()) {
+            return Served.error(503, "unknown", "another backup is being made");
+        }
+        try {
+            try {
+                deleteCopy();
+                store.copyKeysTo(copyFile);
+                return new Served(200, "application/vnd.sqlite3", Files.size(copyFile), Files.newInputStream(copyFile));
+            } finally {
+                deleteCopy();
+            }
+        } catch (IOException failure) {
+            return Served.error(503, "unknown", "no backup was made: " + failure.getMessage());
+        } finally {
+            copying.release();
+        }
+    }
+
+    private void deleteCopy() throws IOException {
+        Files.deleteIfExists(copyFile);
+        Files.deleteIfExists(Path.of(copyFile + "-journal"));
+    }
+
+    private Served receiptOf(String key, PortAnswer answer) {
         try {
             return answer.json().has("receipt")
                     ? new Served(
@@ -206,9 +283,12 @@ public final class PortServer implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
-        server.stop(0);
-        keyed.close();
-        store.close();
+    public synchronized void close() throws IOException {
+        if (!isClosed) {
+            isClosed = true;
+            server.stop(0);
+            keyed.close();
+            store.close();
+        }
     }
 }

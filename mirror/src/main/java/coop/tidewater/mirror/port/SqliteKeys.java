@@ -2,108 +2,89 @@ package coop.tidewater.mirror.port;
 
 import coop.tidewater.client.Ending;
 import coop.tidewater.client.outbox.KeyedStore;
-import coop.tidewater.mirror.sql.DatabaseAddress;
+import coop.tidewater.client.outbox.NumberRange;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
+import java.security.SecureRandom;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One thread serves whoever waits in one transaction, so a sync is shared by all of them. It is a file apart from the mirror's tables, which
- * can be made again from the ledger, as this cannot. While it is open, no other program can use the file.
- */
+/** It is a file apart from the mirror's tables, which can be made again from the ledger, as this cannot. */
 final class SqliteKeys implements KeyedStore, AutoCloseable {
     private static final String APPLIED = "APPLIED";
-    private static final int SQLITE_BUSY = 5;
 
-    private static final List<String> SCHEMA = List.of(
-            "create table if not exists network (id blob not null)",
-            "create table if not exists operations"
-                    + " (key text primary key, request blob not null, action blob, opening blob, ending text, receipt blob)",
-            "create index if not exists open_operations on operations (ending) where ending is null",
-            "create table if not exists newest_receipts (signer integer primary key, time integer not null)",
-            "create table if not exists unfiled (signer integer, position integer, time integer not null,"
-                    + " payee integer not null, amount integer not null, primary key (signer, position))");
+    /** Payments wait for no more than this at a time. */
+    private static final int ROWS_PER_COPY = 1_000;
 
-    private interface Work<T> {
-        T inTransaction() throws SQLException;
-    }
+    private record Row(long id, String key, Filed filed) {}
 
-    private record Job<T>(Work<T> work, CompletableFuture<T> result) {
-        /** Gives what to do once it is committed. */
-        Runnable run() throws SQLException {
-            T value = work.inTransaction();
-            return () -> result.complete(value);
-        }
-    }
+    private final SharedCommits sql;
+    private final Hash network;
+    private final long identity;
+    private final Run run;
 
-    private final Path file;
-    private final Connection connection;
-    private final Map<String, PreparedStatement> prepared = new HashMap<>();
-    private final BlockingQueue<Job<?>> jobs = new LinkedBlockingQueue<>();
-    private final Thread writer;
-
-    private boolean isClosed;
-
-    SqliteKeys(Path file, Hash network) throws IOException {
-        this.file = file;
-        boolean isOfNetwork;
+    /** @param accounts that the port signs for */
+    SqliteKeys(Path file, Hash network, Set<Long> accounts) throws IOException {
+        this.network = network;
+        this.sql = new SharedCommits(file);
+        String name = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
         try {
-            connection = new DatabaseAddress.Sqlite(file).connectAlone();
-            execute("begin exclusive");
-            for (String sql : SCHEMA) {
-                execute(sql);
-            }
-            with("insert into network select ? where not exists (select * from network)", network.bytes())
-                    .executeUpdate();
-            isOfNetwork = !rowsOf(with("select * from network where id = ?", network.bytes()), _ -> true)
-                    .isEmpty();
-            execute("commit");
-            if (!isOfNetwork) {
-                connection.close();
-            }
-        } catch (SQLException e) {
-            throw new IOException(
-                    file
-                            + (e.getErrorCode() == SQLITE_BUSY
-                                    ? " is in use, probably by another mirror"
-                                    : ": " + e.getMessage()),
-                    e);
+            this.run = sql.await(() -> {
+                new StoreSchema(sql).prepare(network, accounts);
+                sql.update("insert into runs (name) values (?)", name);
+                return runsNamed(name).getFirst();
+            });
+            this.identity = sql.await(() -> sql.select("select id from identity", row -> row.getLong(1)))
+                    .getFirst();
+        } catch (IOException e) {
+            sql.close();
+            throw e;
         }
-        if (!isOfNetwork) {
-            throw new IOException(file + " has the payments of another network. Use a folder for each");
-        }
-        writer = Thread.ofPlatform().name("port-store").daemon().start(this::serve);
+    }
+
+    @Override
+    public Run run() {
+        return run;
+    }
+
+    @Override
+    public Optional<Run> runNamed(String name) throws IOException {
+        return sql.await(() -> runsNamed(name)).stream().findFirst();
+    }
+
+    private List<Run> runsNamed(String name) throws SQLException {
+        return sql.select("select number from runs where name = ?", row -> new Run(row.getLong(1), name), name);
+    }
+
+    @Override
+    public long identity() {
+        return identity;
     }
 
     @Override
     public Optional<Filed> find(String key) throws IOException {
-        return await(() -> rowsOf(with("select * from operations where key = ?", key), SqliteKeys::filedIn).stream()
-                .findFirst());
+        return sql.await(() -> sql.select("select * from operations where key = ?", SqliteKeys::filedIn, key)).stream()
+                .findFirst();
     }
 
     @Override
-    public void put(String key, Filed filed) throws IOException {
+    public Write put(String key, Filed filed, long account, OptionalLong number) throws IOException {
         Ending ending = filed.ending().orElse(null);
         @Nullable
         Object[] row = {
@@ -112,141 +93,171 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
             filed.action().map(Action::bytes).orElse(null),
             filed.opening().map(opening -> bytesOf(opening::encode)).orElse(null),
             ending == null ? null : ending instanceof Ending.Never why ? why.name() : APPLIED,
-            ending instanceof Ending.Applied applied ? bytesOf(applied.receipt()::encode) : null
+            ending instanceof Ending.Applied applied ? bytesOf(applied.receipt()::encode) : null,
+            number.isPresent() ? 1 : 0
         };
-        await(() -> {
-            if (ending instanceof Ending.Applied(Action action, Receipt receipt)) {
-                with(
-                                "insert into newest_receipts values (?, ?)"
-                                        + " on conflict do update set time = excluded.time where excluded.time > time",
-                                action.signer(),
-                                receipt.block().header().timeMillis())
-                        .executeUpdate();
+        return sql.begin(() -> {
+            if (number.isPresent()) {
+                take(account, number.getAsLong());
             }
-            return with("insert or replace into operations values (?, ?, ?, ?, ?, ?)", row)
-                    .executeUpdate();
-        });
+            return sql.update("""
+                    insert into operations values (?, ?, ?, ?, ?, ?, ?) on conflict do update
+                    set action = excluded.action, opening = excluded.opening, ending = excluded.ending, receipt = excluded.receipt,
+                      taken = taken + excluded.taken""", row);
+        })::await;
+    }
+
+    private void take(long account, long number) throws SQLException {
+        int fences = sql.update(
+                "update fences set highest = ?1, taken = taken + 1"
+                        + " where account = ?2 and number between ?3 and ?1 and state = 'OPEN' and run = ?4",
+                number,
+                account,
+                NumberRange.slotOf(number),
+                run.number());
+        if (fences != 1) {
+            throw new SQLException("the number " + number + " is of no open fence");
+        }
     }
 
     @Override
-    public Extent extentOf(long signer) throws IOException {
-        return await(() -> new Extent(
-                rowsOf(with("select max(time) from newest_receipts where signer = ?", signer), row -> row.getLong(1))
-                        .getFirst(),
-                rowsOf(with("select action from operations where ending is null"), row -> Action.of(row.getBytes(1)))
+    public List<Action> openActionsOf(long account) throws IOException {
+        return sql
+                .await(() -> sql.select("select action from operations where ending is null", row -> row.getBytes(1)))
+                .stream()
+                .map(Action::of)
+                .filter(action -> action.signer() == account)
+                .toList();
+    }
+
+    @Override
+    public Records recordsOf(long account) throws IOException {
+        return sql.await(() -> new Records(
+                sql.select(
+                        "select number, key, state, highest from fences where account = ?",
+                        row -> new KnownFence(
+                                row.getLong(1),
+                                PublicKey.of(row.getBytes(2)),
+                                KnownFence.State.valueOf(row.getString(3)),
+                                row.getLong(4)),
+                        account),
+                sql
+                        .select(
+                                "select run, name, fence, extent from gaps join runs on number = run where account = ?",
+                                row -> new Gap(
+                                        new Run(row.getLong(1), row.getString(2)),
+                                        row.getLong(3),
+                                        Gap.Extent.valueOf(row.getString(4))),
+                                account)
                         .stream()
-                        .filter(action -> action.signer() == signer)
-                        .toList()));
+                        .findFirst(),
+                sql.select(
+                        "select key, mark, payee, amount from older_payments where account = ?",
+                        row -> new OlderPayment(
+                                PublicKey.of(row.getBytes(1)), row.getInt(2), row.getLong(3), row.getLong(4)),
+                        account)));
     }
 
     @Override
-    public List<Unfiled> addUnfiled(long signer, List<Unfiled> found, long sinceMillis) throws IOException {
-        return await(() -> {
-            for (Unfiled paid : found) {
-                with(
-                                "insert or replace into unfiled values (?, ?, ?, ?, ?)",
-                                signer,
-                                paid.position(),
-                                paid.timeMillis(),
-                                paid.payee(),
-                                paid.amount())
-                        .executeUpdate();
-            }
-            return rowsOf(
-                    with(
-                            "select position, time, payee, amount from unfiled where signer = ? and time > ?",
-                            signer,
-                            sinceMillis),
-                    row -> new Unfiled(row.getLong(1), row.getLong(2), row.getLong(3), row.getLong(4)));
+    public Optional<OlderActions> olderActionsOf(long account) throws IOException {
+        return sql.await(() -> {
+            List<Long> time =
+                    sql.select("select time from older_accounts where account = ?", row -> row.getLong(1), account);
+            return time.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new OlderActions(
+                            new HashSet<>(sql.select(
+                                    "select number from older_actions where account = ?",
+                                    row -> row.getLong(1),
+                                    account)),
+                            Set.copyOf(sql.select(
+                                    "select distinct key from older_actions where account = ?",
+                                    row -> PublicKey.of(row.getBytes(1)),
+                                    account)),
+                            time.getFirst()));
         });
     }
 
-    private <T> T await(Work<T> work) throws IOException {
-        var job = new Job<>(work, new CompletableFuture<T>());
-        synchronized (this) {
-            if (isClosed) {
-                throw new IOException(file + " is closed");
-            }
-            jobs.add(job);
-        }
-        try {
-            return job.result.join();
-        } catch (CompletionException e) {
-            throw new IOException(file + " cannot be used: " + e.getMessage(), e);
-        }
+    @Override
+    public void add(long account, Records more) throws IOException {
+        sql.await(() -> insert(account, more));
     }
 
-    private void serve() {
-        try {
-            while (true) {
-                var batch = new ArrayList<Job<?>>(List.of(jobs.take()));
-                jobs.drainTo(batch);
-                serve(batch);
-            }
-        } catch (InterruptedException closing) {
-            jobs.forEach(job -> job.result.completeExceptionally(closing));
-        }
+    @Override
+    public void adopt(long account, Records more) throws IOException {
+        sql.await(() -> {
+            sql.update("delete from older_accounts where account = ?", account);
+            sql.update("delete from older_actions where account = ?", account);
+            return insert(account, more);
+        });
     }
 
-    private void serve(List<Job<?>> batch) {
-        var answers = new ArrayList<Runnable>();
-        try {
-            execute("begin");
-            for (Job<?> job : batch) {
-                answers.add(job.run());
-            }
-            execute("commit");
-        } catch (SQLException | RuntimeException e) {
-            rollBack(e);
-            batch.forEach(job -> job.result.completeExceptionally(e));
-            return;
+    private boolean insert(long account, Records more) throws SQLException {
+        for (KnownFence fence : more.fences()) {
+            sql.update(
+                    """
+                    insert into fences values (?, ?, ?, ?, ?, 0, 0) on conflict do update
+                    set key = excluded.key, state = excluded.state, run = iif(excluded.state = 'SIGNED', excluded.run, run)""",
+                    account,
+                    fence.number(),
+                    fence.key().bytes(),
+                    fence.state().name(),
+                    run.number());
         }
-        answers.forEach(Runnable::run);
+        for (Gap gap : more.gap().stream().toList()) {
+            sql.update(
+                    "insert or replace into gaps values (?, ?, ?, ?)",
+                    account,
+                    gap.foundBy().number(),
+                    gap.fence(),
+                    gap.extent().name());
+        }
+        for (OlderPayment paid : more.olderPayments()) {
+            sql.update(
+                    "insert into older_payments values (?, ?, ?, ?, ?)",
+                    account,
+                    paid.key().bytes(),
+                    paid.mark(),
+                    paid.payee(),
+                    paid.amount());
+        }
+        return true;
     }
 
-    private void rollBack(Exception failure) {
-        try {
-            // One that has failed may be of no more use.
-            for (PreparedStatement statement : prepared.values()) {
-                statement.close();
-            }
-            execute("rollback");
-        } catch (SQLException doneAlready) {
-            failure.addSuppressed(doneAlready);
-        }
-        prepared.clear();
+    /** The operator's word that no program will repeat a key which the store lacked when that run began. */
+    void acceptGapsFoundBy(String name) throws IOException {
+        sql.await(() -> sql.update(
+                "update gaps set extent = 'ACCEPTED' where run in (select number from runs where name = ?)", name));
     }
 
-    private void execute(String sql) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            statement.execute(sql);
-        }
-    }
-
-    private PreparedStatement with(String sql, @Nullable Object... values) throws SQLException {
-        PreparedStatement statement = prepared.get(sql);
-        if (statement == null) {
-            statement = connection.prepareStatement(sql);
-            prepared.put(sql, statement);
-        }
-        for (int index = 0; index < values.length; index++) {
-            statement.setObject(index + 1, values[index]);
-        }
-        return statement;
-    }
-
-    private interface RowReader<T> {
-        T read(ResultSet row) throws SQLException;
-    }
-
-    private static <T> List<T> rowsOf(PreparedStatement select, RowReader<T> reader) throws SQLException {
-        var all = new ArrayList<T>();
-        try (ResultSet rows = select.executeQuery()) {
-            while (rows.next()) {
-                all.add(reader.read(rows));
+    /**
+     * Writes a new store with every key that this has now, while payments go on. It has no fences, so whoever opens it finds that it may lack
+     * later keys.
+     */
+    void copyKeysTo(Path file) throws IOException {
+        try (var copy = new SqliteKeys(file, network, Set.of())) {
+            long last = sql.await(() -> sql.select("select max(rowid) from operations", row -> row.getLong(1)))
+                    .getFirst();
+            for (long after = 0; after < last; ) {
+                List<Row> part = rowsAfter(after);
+                List<Write> writes = new ArrayList<>();
+                for (Row row : part) {
+                    writes.add(copy.put(row.key, row.filed, 0, OptionalLong.empty()));
+                }
+                for (Write write : writes) {
+                    write.await();
+                }
+                after = part.getLast().id;
             }
         }
-        return all;
+    }
+
+    private List<Row> rowsAfter(long id) throws IOException {
+        return sql.await(() -> sql.select(
+                "select rowid, * from operations where rowid > ? order by rowid limit ?",
+                row -> new Row(row.getLong(1), row.getString("key"), filedIn(row)),
+                id,
+                ROWS_PER_COPY));
     }
 
     static byte[] bytesOf(Consumer<Encoder> encode) {
@@ -271,17 +282,13 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
                         : Ending.Never.valueOf(known));
     }
 
+    /** Nothing more is filed, so nothing more is sent, and the file has all that this run did. */
     @Override
     public void close() throws IOException {
-        synchronized (this) {
-            isClosed = true;
-        }
-        writer.interrupt();
-        try {
-            writer.join();
-            connection.close();
-        } catch (SQLException | InterruptedException e) {
-            throw new IOException(e);
+        try (sql) {
+            sql.beginLast(() -> sql.update(
+                            "update fences set state = 'CLOSED' where state = 'OPEN' and run = ?", run.number()))
+                    .await();
         }
     }
 }

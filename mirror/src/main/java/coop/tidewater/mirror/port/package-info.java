@@ -6,7 +6,7 @@
  * PortCalls      one request, from its JSON to its answer, through a KeyedOutbox
  * PortOperation  the parser, and what each kind of operation signs
  * PortAnswer     the status and JSON of each ending and each failure
- * SqliteKeys     the outbox's store
+ * SqliteKeys     the outbox's store, on SharedCommits, with the tables of StoreSchema
  * </pre>
  */
 package coop.tidewater.mirror.port;

@@ -277,6 +277,15 @@ public sealed interface Query<T> {
                             .map(found -> NumberedAccount.of(found, number, reader::numberPage)));
         }
 
+        /** The same proof shows the lowest used number from this one up, unless this one is retired. */
+        public Optional<Long> firstUsedIn(Answer answer) {
+            return read(
+                    answer.proof(),
+                    answer.anchor().header(),
+                    reader -> reader.account(account)
+                            .flatMap(found -> found.used().firstUsedFrom(number, reader::numberPage)));
+        }
+
         @Override
         public void encode(Encoder out) {
             out.octet(9).varint(account).varint(number);

@@ -5,6 +5,7 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -72,6 +73,12 @@ public final class Ranges {
 
     public boolean contains(long number) {
         return edgesUpTo(number) % 2 == 1;
+    }
+
+    /** The lowest of its numbers from that one up. */
+    Optional<Long> firstFrom(long number) {
+        int at = edgesUpTo(number);
+        return at == edges.length ? Optional.empty() : Optional.of(Math.max(number, edges[at - at % 2]));
     }
 
     /** Whether adding this number would make one more range. */

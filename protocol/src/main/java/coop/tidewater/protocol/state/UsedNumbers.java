@@ -6,6 +6,7 @@ import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 
@@ -81,6 +82,11 @@ public final class UsedNumbers {
             return Use.RETIRED;
         }
         return rangesAround(number, pages).contains(number) ? Use.USED : Use.FREE;
+    }
+
+    /** The lowest used number from that one up, which must not be retired. It reads no other page than {@link #use}, since each ends with a used number. */
+    public Optional<Long> firstUsedFrom(long number, LongFunction<NumberPage> pages) {
+        return rangesAround(number, pages).firstFrom(number);
     }
 
     /** Whether the account alone shows that this number is free. */

@@ -6,10 +6,9 @@ import coop.tidewater.protocol.state.UsedNumbers.Use;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,13 +23,14 @@ class UsedNumbersTest {
     @CsvSource({"30, 0", "30, 256", "3000, 256", "3000, 1", "3000, 4", "1000000000, 256", "1000000000, 3"})
     void agreesWithAPlainSetAndRetiresOnlyForWantOfAPage(int window, int maxPages) {
         var random = new Random(window);
-        Set<Long> plain = new HashSet<>();
+        var plain = new TreeSet<Long>();
         boolean wantedAPage = false;
         for (int step = 0; step < 30_000 && plain.size() < 6000; step++) {
             long number = step / 5 + random.nextLong(window);
             Use use = used.use(number, pages::get);
             if (use != Use.RETIRED || !wantedAPage) {
                 assertThat(use).isEqualTo(plain.contains(number) ? Use.USED : Use.FREE);
+                assertThat(used.firstUsedFrom(number, pages::get).orElse(null)).isEqualTo(plain.ceiling(number));
             }
             if (use == Use.FREE) {
                 boolean needsPage = used.needsPageFor(number, pages::get);

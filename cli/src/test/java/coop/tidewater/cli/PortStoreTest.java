@@ -1,0 +1,361 @@
+package coop.tidewater.cli;
+
+import static coop.tidewater.cli.PortCaller.transfer;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Member;
+import coop.tidewater.client.Patience;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.UsedNumbers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** When a port believes its store, and when not. Each test has an account of its own. */
+@Timeout(300)
+class PortStoreTest {
+    private static final long BOB = 1;
+    private static final String HURRIED = "?deadline=4";
+    private static final AtomicInteger NAMES = new AtomicInteger();
+
+    private static SmallNetwork network;
+    private static LedgerClient client;
+
+    @TempDir
+    Path folder;
+
+    private String name;
+    private long account;
+    private SigningKey key;
+
+    @BeforeAll
+    static void start(@TempDir Path place) throws IOException {
+        network = new SmallNetwork(place);
+        client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD);
+    }
+
+    @AfterAll
+    static void stop() {
+        client.close();
+        network.close();
+    }
+
+    @BeforeEach
+    void enrol() {
+        name = newKey();
+        network.succeeds("enrol " + name + " --as steward");
+        network.succeeds("pay " + name + " 50 --as steward");
+        account = network.wallet().account(name);
+        key = network.wallet().key(name).secret();
+    }
+
+    @Test
+    void aSoundStoreGoesOnAfterKillsOtherDevicesAndNewKeys() throws IOException, InterruptedException {
+        for (int start = 0; start < 4; start++) {
+            byte[] killed;
+            try (Till till = open(folder)) {
+                assertThat(statusOf(till.pay("order" + start, body(1)))).isEqualTo(200);
+                assertThat(statusOf(till.outcomeOf("unknown"))).isEqualTo(404);
+                network.succeeds("pay bob 1 --reference hand" + start + " --as " + name);
+                killed = till.snapshot();
+            }
+            if (start < 2) {
+                Till.putBack(killed, folder);
+            }
+            if (start > 0) {
+                changeTheKey(start == 1 ? "rotate" : "add");
+            }
+        }
+    }
+
+    @Test
+    void aNewSigningKeyDoesNotPayAgainWhatALostOrOlderStoreLacks() throws IOException, InterruptedException {
+        byte[] older;
+        try (Till till = open(folder)) {
+            assertThat(statusOf(till.pay("first", body(1)))).isEqualTo(200);
+        }
+        older = Files.readAllBytes(Till.storeIn(folder));
+        changeTheKey("rotate");
+        try (Till till = open(folder)) {
+            assertThat(statusOf(till.pay("second", body(1)))).isEqualTo(200);
+        }
+        for (Path next : List.of(Till.putBack(older, folder.resolve("older")), folder.resolve("lost"))) {
+            changeTheKey("rotate");
+            try (Till till = open(next)) {
+                assertThat(till.pay("second", body(1)).toString()).contains("409", "cannot-tell");
+                assertThat(statusOf(till.outcomeOf("second"))).isEqualTo(409);
+            }
+        }
+    }
+
+    @Test
+    void aSecondTillWithAKeyOfItsOwnDisturbsNoOther() throws IOException, InterruptedException {
+        SigningKey first = key;
+        try (Till till = open(folder)) {
+            assertThat(statusOf(till.pay("first", body(1)))).isEqualTo(200);
+            changeTheKey("add");
+            String gap;
+            try (Till second = open(folder.resolve("second"))) {
+                gap = second.gap().orElseThrow();
+            }
+            try (var second = new Till(client, folder.resolve("second"), account, key, List.of(gap))) {
+                assertThat(statusOf(second.pay("second", body(1)))).isEqualTo(200);
+            }
+            assertThat(statusOf(till.pay("third", body(1)))).isEqualTo(200);
+        }
+        key = first;
+        try (Till till = open(folder)) {
+            assertThat(statusOf(till.pay("fourth", body(1)))).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aBackupHasEveryKeySoFarAndAnswersForNoOther() throws IOException, InterruptedException {
+        byte[] backup;
+        JsonNode paid;
+        String firstRun;
+        try (Till till = open(folder)) {
+            firstRun = till.run();
+            paid = till.pay("before", body(1));
+            backup = till.backup();
+            assertThat(statusOf(till.pay("after", body(1), Optional.of(firstRun), "")))
+                    .isEqualTo(200);
+        }
+        String gap;
+        try (Till till = open(Till.putBack(backup, folder))) {
+            assertThat(till.pay("before", body(1))).isEqualTo(paid);
+            assertThat(statusOf(till.pay("after", body(1)))).isEqualTo(409);
+            assertThat(statusOf(till.pay("new", body(1), Optional.of(till.run()), "")))
+                    .isEqualTo(200);
+            gap = till.gap().orElseThrow();
+        }
+        try (var till = new Till(client, folder, account, key, List.of(gap))) {
+            assertThat(statusOf(till.pay("newer", body(1)))).isEqualTo(200);
+            assertThat(statusOf(till.pay("after", body(1), Optional.of(firstRun), "")))
+                    .isEqualTo(409);
+            assertThat(till.pay("late", body(1), Optional.of(gap), "").toString())
+                    .contains("402", "unsent");
+        }
+        // The option has stayed on the command line.
+        try (var till = new Till(client, Till.putBack(backup, folder), account, key, List.of(gap))) {
+            assertThat(statusOf(till.pay("newer", body(1)))).isEqualTo(409);
+        }
+    }
+
+    @Test
+    void noMixOfTwoCopiesPagesPaysAKeyAgain() throws IOException, InterruptedException {
+        byte[] early;
+        byte[] late;
+        try (Till till = open(folder)) {
+            payMany(till, "early");
+            early = till.snapshot();
+            payMany(till, "late");
+            late = till.snapshot();
+        }
+        int refused = 0;
+        for (int page = 0; page < early.length; page += 4_096) {
+            byte[] torn = late.clone();
+            System.arraycopy(early, page, torn, page, 4_096);
+            if (!Arrays.equals(torn, late) && page > 0) {
+                Path copy = Till.putBack(torn, folder.resolve("torn" + page));
+                assertThatThrownBy(() -> open(copy).close()).hasMessageMatching(".*(damaged|malformed).*");
+                refused++;
+            }
+        }
+        assertThat(refused).isGreaterThanOrEqualTo(3);
+    }
+
+    private void payMany(Till till, String prefix) throws IOException, InterruptedException {
+        String batch = IntStream.range(0, 20)
+                .mapToObj(each -> "{\"key\": \"%s%d\", \"operation\": %s}".formatted(prefix, each, body(1)))
+                .collect(Collectors.joining(",", "[", "]"));
+        assertThat(till.caller.send(till.caller.posting("/v1/batch", "", batch)))
+                .allMatch(answer -> statusOf(answer) == 200);
+    }
+
+    @Test
+    void aKeyThatGot402DoesNotPayOnceTheStoreIsLostOrOlder() throws IOException, InterruptedException {
+        byte[] older = refusedInAStall(Optional.empty(), true);
+        for (Path next : List.of(Till.putBack(older, folder), folder.resolve("lost"))) {
+            try (Till till = open(next)) {
+                assertThat(statusOf(till.pay("refused", body(1)))).isEqualTo(409);
+            }
+        }
+    }
+
+    @Test
+    void norIfItNamesItsRunAndTheMirrorDiesInThatStall() throws IOException, InterruptedException {
+        var run = new StringBuilder();
+        try (Till till = open(Till.putBack(refusedInAStall(Optional.of(run), false), folder))) {
+            assertThat(statusOf(till.pay("refused", body(1), Optional.of(run.toString()), "")))
+                    .isEqualTo(402);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "v5-n-3-a-refused-key-counted-as-new: such a copy and the ledger are the same as after a kill",
+            withExceptions = AssertionError.class)
+    void norIfItNamesNoRun() throws IOException, InterruptedException {
+        try (Till till = open(Till.putBack(refusedInAStall(Optional.empty(), false), folder))) {
+            assertThat(statusOf(till.pay("refused", body(1)))).isNotEqualTo(200);
+        }
+    }
+
+    /** Gives a copy of the running mirror's file from just before. */
+    private byte[] refusedInAStall(Optional<StringBuilder> run, boolean outlivesIt)
+            throws IOException, InterruptedException {
+        var isStalled = new AtomicBoolean();
+        try (var node = new FalseNode(asked -> isStalled.get() ? new byte[0] : network.ask(asked));
+                LedgerClient cutOff = clientOf(node);
+                var till = new Till(cutOff, folder, account, key, List.of())) {
+            long number = numberOf(till.pay("paid", body(1)));
+            byte[] older = till.snapshot();
+            String own = till.run();
+            run.ifPresent(wanted -> wanted.append(own));
+            isStalled.set(true);
+            assertThat(till.pay("refused", body(1), run.map(_ -> own), HURRIED).toString())
+                    .contains("402", "unsent");
+            isStalled.set(!outlivesIt);
+            for (int tries = 0; outlivesIt && tries < 600 && !isUsed(number + 1); tries++) {
+                Thread.sleep(100);
+            }
+            return older;
+        }
+    }
+
+    private boolean isUsed(long number) {
+        var read = client.read(new Query.OfNumber(account, number)).join();
+        return read.value().orElseThrow().use() == UsedNumbers.Use.USED;
+    }
+
+    @Test
+    void theEarlierMirrorCallsNoKeyUnpaidInAStallThatItsSuccessorHasPaid() throws IOException, InterruptedException {
+        var isStalled = new AtomicBoolean();
+        // It shows fences, and no new block to sign by.
+        try (var node = new FalseNode(asked ->
+                        isStalled.get() && !(asked.request() instanceof Request.Read(Query.OfEntry<?, ?> _, long _))
+                                ? new byte[0]
+                                : network.ask(asked));
+                LedgerClient stalled = clientOf(node);
+                var first = new Till(stalled, folder, account, key, List.of())) {
+            assertThat(statusOf(first.pay("first", body(1)))).isEqualTo(200);
+            try (Till second = open(Till.putBack(first.snapshot(), folder.resolve("second")))) {
+                assertThat(statusOf(second.pay("second", body(1)))).isEqualTo(200);
+            }
+            isStalled.set(true);
+            assertThat(first.pay("second", body(1), Optional.empty(), HURRIED).toString())
+                    .contains("503", "another mirror");
+            assertThat(statusOf(first.outcomeOf("second"))).isEqualTo(503);
+        }
+        try (Till restarted = open(folder)) {
+            assertThat(statusOf(restarted.pay("second", body(1)))).isEqualTo(409);
+        }
+    }
+
+    @Test
+    void anActionThatAnOlderStoreLacksCannotFollowItsRepeat() throws IOException, InterruptedException {
+        var held = new CompletableFuture<Request.Tagged>();
+        byte[] older;
+        try (var node = new FalseNode(asked -> {
+                    if (asked.request() instanceof Request.Submit submit
+                            && Action.of(submit.action().bytes()).credit().isPresent()) {
+                        held.complete(asked);
+                        return new byte[0];
+                    }
+                    return network.ask(asked);
+                });
+                LedgerClient delayed = clientOf(node);
+                var till = new Till(delayed, folder, account, key, List.of())) {
+            assertThat(till.gap()).isEmpty();
+            older = till.snapshot();
+            Thread.startVirtualThread(new FutureTask<>(() -> till.pay("held", body(7))));
+            held.join();
+        }
+        try (Till till = open(Till.putBack(older, folder))) {
+            assertThat(statusOf(till.pay("held", body(7)))).isEqualTo(200);
+        }
+        Action late = Action.of(((Request.Submit) held.join().request()).action().bytes());
+        assertThat(client.submit(late).join().outcome().verdict()).isEqualTo(Verdict.FENCED);
+    }
+
+    @Test
+    void anOlderStoreIsFoundOutThoughItsNumbersLieInAPage() throws IOException, InterruptedException {
+        byte[] older;
+        try (Till till = open(folder)) {
+            assertThat(statusOf(till.pay("first", body(1)))).isEqualTo(200);
+            older = till.snapshot();
+            assertThat(statusOf(till.pay("second", body(1)))).isEqualTo(200);
+        }
+        long next = client.member(account, key).join().nextNumber();
+        IntStream.rangeClosed(1, 12)
+                .mapToObj(gap -> new Member(client.verifier().network(), account, key, next + 2L * gap, client.clock()))
+                .map(device -> client.submit(device.sign(new Operation.Transfer(BOB, 1))))
+                .toList()
+                .forEach(receipt -> assertThat(receipt.join().outcome().succeeded()).isTrue());
+
+        try (Till till = open(Till.putBack(older, folder))) {
+            assertThat(statusOf(till.pay("second", body(1)))).isEqualTo(409);
+        }
+    }
+
+    private static long numberOf(JsonNode answer) {
+        return Action.of(HexFormat.of().parseHex(answer.path("action").asString()))
+                .number();
+    }
+
+    private void changeTheKey(String how) {
+        String next = newKey();
+        network.succeeds("key " + how + " " + next + " --as " + name);
+        name = next;
+        key = network.wallet().key(next).secret();
+    }
+
+    private static String newKey() {
+        String next = "till" + NAMES.incrementAndGet();
+        network.succeeds("key new " + next);
+        return next;
+    }
+
+    private Till open(Path place) throws IOException {
+        return new Till(client, place, account, key, List.of());
+    }
+
+    private String body(long amount) {
+        return transfer(account, BOB, amount, "");
+    }
+
+    private static LedgerClient clientOf(FalseNode node) {
+        return LedgerClient.of(client.verifier().network(), List.of(Endpoint.parse(node.listen())), Patience.STANDARD);
+    }
+
+    private static int statusOf(JsonNode answer) {
+        return answer.path("status").asInt();
+    }
+}
