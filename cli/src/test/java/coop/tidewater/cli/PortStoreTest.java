@@ -325,6 +325,30 @@ class PortStoreTest {
         }
     }
 
+    @Test
+    void aFenceCostsAPaymentNoReadsAndANewDebtIsStillSeen() throws IOException, InterruptedException {
+        var lists = new AtomicInteger();
+        String sealed = transfer(account, BOB, 1, ", \"reference\": \"Tea\"");
+        try (var node = new FalseNode(asked -> {
+                    if (asked.request() instanceof Request.Read(Query.OfEntries<?, ?> _, long _)) {
+                        lists.incrementAndGet();
+                    }
+                    return network.ask(asked);
+                });
+                LedgerClient counted = clientOf(node);
+                var till = new Till(counted, folder, account, key, List.of())) {
+            assertThat(statusOf(till.pay("first", sealed))).isEqualTo(200);
+            lists.set(0);
+            assertThat(statusOf(till.pay("second", sealed))).isEqualTo(200);
+            assertThat(statusOf(till.pay("third", transfer(account, 2, 1, "")))).isEqualTo(200);
+            assertThat(lists).hasValue(0);
+
+            network.succeeds("claim invoice " + name + " Heating 5 --as bob");
+            network.succeeds("claim accept bob Heating 5 --as " + name + " --node " + network.config().api());
+            assertThat(till.pay("fourth", sealed).toString()).contains("409", "Heating");
+        }
+    }
+
     private static long numberOf(JsonNode answer) {
         return Action.of(HexFormat.of().parseHex(answer.path("action").asString()))
                 .number();

@@ -1,5 +1,6 @@
 package coop.tidewater.client;
 
+import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Tenancy;
@@ -71,6 +72,13 @@ public final class Dues {
     /** If no node proves a current answer, it goes by the newest. */
     public static Dues ofAnyAge(LedgerClient client, long account) {
         return of(client, account, true);
+    }
+
+    /** For planning a payment. It goes by that reading of an account that exists, and reads no short list again that has not changed. */
+    public static Dues at(LedgerClient client, long account, Reading<Account> own) {
+        return Version1Forms.versionOf(client.verifier()) < Version.FOURTH
+                ? ofAnyAge(client, account)
+                : of(client.shortLists.readerAt(client, account, own), client.verifier(), account);
     }
 
     private static Dues of(LedgerClient client, long account, boolean mayBeOld) {

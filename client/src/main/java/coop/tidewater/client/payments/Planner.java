@@ -170,11 +170,11 @@ final class Planner {
     }
 
     private Payables payablesTo(long payee, boolean isThorough) {
-        Dues dues = Dues.ofAnyAge(client, payer).with(payee);
-        return present.filter(own -> isThorough || !dues.creditorsAt(own).isEmpty())
-                        .isPresent()
-                ? dues.payables()
-                : Payables.NONE;
+        if (present.isEmpty()) {
+            return Payables.NONE;
+        }
+        Dues dues = Dues.at(client, payer, present.get()).with(payee);
+        return isThorough || !dues.creditorsAt(present.get()).isEmpty() ? dues.payables() : Payables.NONE;
     }
 
     private boolean namesDebts() {

@@ -93,7 +93,7 @@ public final class PublicNames {
                 .forEach(names::add);
         if (own.tree().isPresent()) {
             // In this order, an invoice that is accepted meanwhile is in one of the lists.
-            Dues dues = Dues.ofAnyAge(client, payer).with(recipient);
+            Dues dues = Dues.at(client, payer, reading).with(recipient);
             dues.rents().byIt().forEach(each -> names.add(each.rent().name()));
             dues.offered().forEach(due -> names.add(due.claim().name()));
             dues.owedBy().forEach(due -> names.add(due.claim().name()));

@@ -1,5 +1,7 @@
 package coop.tidewater.protocol.proof;
 
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.tree.TreeRoot;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Optional;
@@ -13,6 +15,11 @@ public record Answer(StateProof proof, Anchor anchor) {
 
     public <T> Optional<T> open(Query<T> query) {
         return query.open(proof, anchor.header());
+    }
+
+    /** The root that an answer from within that account's tree was proved from. */
+    public Optional<TreeRoot> treeOf(long account) {
+        return new ProofReader(proof, anchor.header()).account(account).flatMap(Account::tree);
     }
 
     public static Answer decode(Decoder in) {
