@@ -113,7 +113,9 @@ final class PortLife {
             End end = pick(End.values());
             try (var node = new FalseNode(this::pass);
                     LedgerClient client = LedgerClient.of(
-                            network.wallet().network().id(), List.of(Endpoint.parse(node.listen())), Patience.STANDARD)) {
+                            network.wallet().network().id(),
+                            List.of(Endpoint.parse(node.listen())),
+                            Patience.STANDARD)) {
                 byte[] left = runOnce(client, end);
                 if (end == End.KILL_AT_THE_NEXT_FENCE) {
                     Till.putBack(left, folder);
@@ -168,7 +170,9 @@ final class PortLife {
     private byte[] runOnce(LedgerClient client, End end) throws IOException, InterruptedException {
         try (Till till = open(client)) {
             Optional<String> gap = till.gap();
-            assertThat(gap.isEmpty() || !isSound).as("a sound store is doubted: %s", story).isTrue();
+            assertThat(gap.isEmpty() || !isSound)
+                    .as("a sound store is doubted: %s", story)
+                    .isTrue();
             repeatAll(till);
             sendTheLate();
             for (int each = 0; each < 2; each++) {
@@ -266,7 +270,6 @@ final class PortLife {
         assertThat(client.submit(paid).join().outcome().succeeded()).isTrue();
     }
 
-
     private void sendTheLate() throws IOException, InterruptedException {
         for (Request.Tagged asked : late) {
             network.ask(asked);
@@ -278,27 +281,27 @@ final class PortLife {
         long amount = 100L * seed + orders.size() + 1;
         String key = "order-" + amount;
         String reference = ", \"reference\": \"" + key + "\"";
-        String body =
-                switch (way) {
-                    case BARE -> transfer(account, PAYEE, amount, "");
-                    case SEALED -> transfer(account, PAYEE, amount, reference);
-                    case PUBLIC -> transfer(account, PAYEE, amount, reference + ", \"public\": true");
-                    case TREASURY ->
-                        transfer(
-                                account,
-                                PAYEE,
-                                amount,
-                                reference + ", \"treasury\": \""
-                                        + AccountName.of(network.wallet().account("shop")) + "\"");
-                    case LINK ->
-                        "{\"kind\": \"payLink\", \"from\": \"%s\", \"link\": \"%s\", \"amount\": %d}"
-                                .formatted(
-                                        AccountName.of(account),
-                                        command("link request bob --reference " + key)
-                                                .replaceFirst("(?s).*?(#go/\\S+).*", "$1"),
-                                        amount);
-                };
-        var order = new Order(key, amount, body, namesRun ? Optional.of(till.run()) : Optional.empty(), new ArrayList<>());
+        String body = switch (way) {
+            case BARE -> transfer(account, PAYEE, amount, "");
+            case SEALED -> transfer(account, PAYEE, amount, reference);
+            case PUBLIC -> transfer(account, PAYEE, amount, reference + ", \"public\": true");
+            case TREASURY ->
+                transfer(
+                        account,
+                        PAYEE,
+                        amount,
+                        reference + ", \"treasury\": \""
+                                + AccountName.of(network.wallet().account("shop")) + "\"");
+            case LINK ->
+                "{\"kind\": \"payLink\", \"from\": \"%s\", \"link\": \"%s\", \"amount\": %d}"
+                        .formatted(
+                                AccountName.of(account),
+                                command("link request bob --reference " + key)
+                                        .replaceFirst("(?s).*?(#go/\\S+).*", "$1"),
+                                amount);
+        };
+        var order =
+                new Order(key, amount, body, namesRun ? Optional.of(till.run()) : Optional.empty(), new ArrayList<>());
         story.add(key + (namesRun ? " with its run" : ""));
         orders.add(order);
         repeatable.add(order);
@@ -346,7 +349,10 @@ final class PortLife {
                 if (status == 200 || status == 402) {
                     assertThat(positions)
                             .as("%s got %d: %s", order.key, status, story)
-                            .isEqualTo(status == 200 ? List.of(answer.path("position").asLong()) : List.of());
+                            .isEqualTo(
+                                    status == 200
+                                            ? List.of(answer.path("position").asLong())
+                                            : List.of());
                 }
             }
         }

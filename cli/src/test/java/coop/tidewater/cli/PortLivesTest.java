@@ -63,9 +63,15 @@ class PortLivesTest {
             all(lives, life -> life.live(3));
             all(lives, life -> life.visit(false));
 
-            try (LedgerClient client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD)) {
+            try (LedgerClient client =
+                    network.wallet().clientOf(network.wallet().network(), Patience.STANDARD)) {
                 client.haveSeen(lives.stream()
-                        .mapToLong(life -> life.orders.getLast().answers().getLast().path("position").asLong())
+                        .mapToLong(life -> life.orders
+                                .getLast()
+                                .answers()
+                                .getLast()
+                                .path("position")
+                                .asLong())
                         .max()
                         .orElseThrow());
                 Map<Long, List<Long>> paid = Statement.unopened(client, PortLife.PAYEE)

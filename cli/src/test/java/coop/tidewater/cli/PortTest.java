@@ -286,7 +286,8 @@ class PortTest {
                             .isEqualTo(409);
                 }
                 String other = transfer(ALICE, BOB, 3, ", \"reference\": \"Order " + ++starts + "\"");
-                assertThat(statusOf(program.performInThisRun("other" + starts, other))).isEqualTo(200);
+                assertThat(statusOf(program.performInThisRun("other" + starts, other)))
+                        .isEqualTo(200);
             }
         }
         assertThat(balanceOf(ALICE)).isEqualTo(before - 9 - 3 * starts);
@@ -411,7 +412,9 @@ class PortTest {
                 folder.resolve("lost in a stall"),
                 _ -> new byte[0],
                 folder.resolve("wholly lost"),
-                asked -> asked.request() instanceof Request.Read(Query.OfEntries<?, ?> _, long _) ? new byte[0] : network.ask(asked));
+                asked -> asked.request() instanceof Request.Read(Query.OfEntries<?, ?> _, long _)
+                        ? new byte[0]
+                        : network.ask(asked));
         for (var each : slow.entrySet()) {
             try (var node = new FalseNode(each.getValue());
                     LedgerClient waiting = clientOf(node);
@@ -530,7 +533,8 @@ class PortTest {
 
     /** As an operator would, who knows that no program has a key from before. */
     private static Path accepted(Path folder) throws IOException, InterruptedException {
-        try (var first = new Till(client, folder, ALICE, network.wallet().key("alice").secret(), ACCEPTED_GAPS)) {
+        try (var first =
+                new Till(client, folder, ALICE, network.wallet().key("alice").secret(), ACCEPTED_GAPS)) {
             first.gap().ifPresent(ACCEPTED_GAPS::add);
         }
         return folder;

@@ -55,8 +55,7 @@ final class ShortLists {
         }
         var query = new Query.OfEntries<>(name.sort, name.account, ClaimKey.firstOf(ClaimKey.ANYBODY), MAX_ENTRIES);
         Answer answer = client.answer(query).join();
-        var head = new Head(
-                answer.treeOf(name.account), answer.open(query).orElseThrow());
+        var head = new Head(answer.treeOf(name.account), answer.open(query).orElseThrow());
         if (heads.size() >= MAX_LISTS) {
             heads.clear();
         }

@@ -60,7 +60,8 @@ final class PortOptions {
         }
         Session session = nodes.openToSign(Patience.STANDARD);
         try {
-            var server = new PortServer(port, session.client(), session.outbox(), signers, acceptedGaps, nodes.home()::warn);
+            var server =
+                    new PortServer(port, session.client(), session.outbox(), signers, acceptedGaps, nodes.home()::warn);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> endInOrder(server)));
             nodes.home()
                     .say("Taking payments at http://127.0.0.1:" + server.port() + ", with the token in "

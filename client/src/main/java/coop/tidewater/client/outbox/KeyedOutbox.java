@@ -238,7 +238,8 @@ public final class KeyedOutbox implements AutoCloseable {
             }
             Fate fate = new Dispatch(client, action).settle();
             filed = signed.get().filed.endedBy(Ending.of(action, fate));
-            if (fate instanceof Fate.Lapsed && !action.hasExpiredAt(client.clock().newestBlockMillis())) {
+            if (fate instanceof Fate.Lapsed
+                    && !action.hasExpiredAt(client.clock().newestBlockMillis())) {
                 checked.numbers().giveUp(); // The account has retired them, or a rescue has come.
             }
             if (hasLostItsNumber(fate)) {

@@ -47,7 +47,8 @@ final class KeyedPayer implements AutoCloseable {
                     .filter(found -> found.extent() != Gap.Extent.OLDER_PAYMENTS
                             || mayLack(
                                     key,
-                                    spent.credit().map(paid -> new Operation.Transfer(paid.recipient(), paid.amount()))))
+                                    spent.credit()
+                                            .map(paid -> new Operation.Transfer(paid.recipient(), paid.amount()))))
                     .isPresent();
         }
     }
@@ -76,7 +77,8 @@ final class KeyedPayer implements AutoCloseable {
 
     /** All who wait share one, and the first to come after a failure begins another. */
     synchronized CompletableFuture<Checked> beginCheck() {
-        if (check == null || (check.isDone() && !(check.state() == Future.State.SUCCESS && serves(check.resultNow())))) {
+        if (check == null
+                || (check.isDone() && !(check.state() == Future.State.SUCCESS && serves(check.resultNow())))) {
             var begun = new CompletableFuture<Checked>();
             check = begun;
             Thread.startVirtualThread(() -> {
@@ -121,7 +123,8 @@ final class KeyedPayer implements AutoCloseable {
                                 .join();
             } catch (CompletionException e) {
                 if (e.getCause() instanceof TimeoutException) {
-                    throw new IOException("there was no time to see whether the mirror's store has all earlier keys", e);
+                    throw new IOException(
+                            "there was no time to see whether the mirror's store has all earlier keys", e);
                 }
                 return UnsignedAction.rethrow(Objects.requireNonNull(e.getCause()));
             }

@@ -50,9 +50,8 @@ final class OlderPayments {
                 .takeWhile(line -> line.timeMillis() >= sinceMillis)
                 .filter(line ->
                         Fence.isHighEnough(line.number(), 0) && !filed.numbers().contains(line.number()))
-                .gather(Gatherers.mapConcurrent(
-                        READS_AT_ONCE,
-                        line -> (Action) client.entryAt(line.position()).join().transaction()))
+                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, line ->
+                        (Action) client.entryAt(line.position()).join().transaction()))
                 .filter(action -> Fence.canStop(action)
                         && (action.key().equals(key) || filed.keys().contains(action.key())))
                 .flatMap(action -> paymentOf(action).stream())
@@ -75,7 +74,8 @@ final class OlderPayments {
             return false;
         }
         int mark = markOf(key, signer);
-        return equal.stream().anyMatch(paid -> paid.mark() == mark || !paid.key().equals(signer.publicKey()));
+        return equal.stream()
+                .anyMatch(paid -> paid.mark() == mark || !paid.key().equals(signer.publicKey()));
     }
 
     private static int markOf(String key, SigningKey signer) {

@@ -117,7 +117,11 @@ public final class PortServer implements AutoCloseable {
     private static String warningOf(long account, KeyedStore.Gap gap) {
         return ("%s may lack keys that %s has paid with, so a key that it does not know gets 409 unless it comes with the header %s."
                         + " Once no program will repeat such a key from before now, restart with --accept-gap %s")
-                .formatted(STORE_FILE, AccountName.of(account), RUN_HEADER, gap.foundBy().name());
+                .formatted(
+                        STORE_FILE,
+                        AccountName.of(account),
+                        RUN_HEADER,
+                        gap.foundBy().name());
     }
 
     private static String tokenIn(Path folder) throws IOException {
@@ -214,9 +218,7 @@ public final class PortServer implements AutoCloseable {
         if (isBatch) {
             return Served.of(
                     207,
-                    calls.performAll(json, call).stream()
-                            .map(PortAnswer::json)
-                            .toList());
+                    calls.performAll(json, call).stream().map(PortAnswer::json).toList());
         }
         // The standard for this header puts its value in quotes.
         String key = only("idempotency-key", headers).replaceFirst("^\"(.*)\"$", "$1");

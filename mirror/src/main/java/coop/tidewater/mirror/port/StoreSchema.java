@@ -72,9 +72,7 @@ record StoreSchema(SharedCommits sql) {
         for (long account : accounts) {
             sql.update("insert or ignore into older_accounts values (?, 0)", account);
         }
-        for (List<Signed> part = actionsAfter(0);
-                !part.isEmpty();
-                part = actionsAfter(part.getLast().row)) {
+        for (List<Signed> part = actionsAfter(0); !part.isEmpty(); part = actionsAfter(part.getLast().row)) {
             for (Signed each : part) {
                 Action action = each.action;
                 sql.update(
