@@ -7,6 +7,6 @@ Nothing was paid twice, but the answer was 402, which a program takes for unpaid
 
 **Fix.** For a treasury's payment that verdict gives 409 *paid-before*. `PortTest.aLostStoreDoesNotCallATreasurysPaymentUnpaid` failed before.
 
-**Open.** The ledger checks the signer's right first, so that no stranger learns what is paid. If the allowance no longer covers the amount, or the treasury is locked, the repeat gets that refusal, and so 402.
+**Left then, and [mended since](v5-the-port-guessed-its-lost-keys.md).** The ledger checks the signer's right first, so that no stranger learns what is paid. If the allowance no longer covers the amount, or the treasury is locked, the repeat gets that refusal, and so 402.
 A bookkeeper may not read the treasury's statement, and an old copy of a store cannot tell that it is one. To give no 402 for such refusals would take the definite answer from every program.
-A line on the bookkeeper's own statement would mend it, but changes what every node computes. `PortTest.norOneThatHasUsedUpTheAllowance` is expected to fail.
+A line on the bookkeeper's own statement would mend it, but changes what every node computes.
