@@ -1,9 +1,10 @@
-/** Version 3's own library, against a network of the newest version. */
+/** Earlier versions' own libraries, against a network of the newest version. */
 import { execFileSync } from "node:child_process";
 import { readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { expect } from "@playwright/test";
+import { NEWEST_VERSION } from "../src/blocks.ts";
 import { test } from "./network.ts";
 
 const here = (path: string) => fileURLToPath(new URL(path, import.meta.url));
@@ -25,20 +26,21 @@ console.log([
 ].join());
 `;
 
-test("a program on version 3's library pays, posts, and verifies its receipts and its statement", async ({
-  network,
-}) => {
-  const { folder } = network;
-  execFileSync("tar", ["-xzf", here("../../migrate/fixtures/typescript-library-3.tar.gz"), "-C", folder]);
-  symlinkSync(here("../node_modules"), join(folder, "node_modules"));
-  writeFileSync(join(folder, "package.json"), JSON.stringify({ type: "module" }));
-  writeFileSync(join(folder, "program.js"), PROGRAM);
-  const terms = [network.id, String(network.urls[0]), readFileSync(network.keyFile("alice"), "utf8")];
+for (const version of [3, 4])
+  test(`a program on version ${version}'s library pays, posts, and verifies its receipts and its statement`, async ({
+    network,
+  }) => {
+    const { folder } = network;
+    execFileSync("tar", ["-xzf", here(`../../migrate/fixtures/typescript-library-${version}.tar.gz`), "-C", folder]);
+    symlinkSync(here("../node_modules"), join(folder, "node_modules"));
+    writeFileSync(join(folder, "package.json"), JSON.stringify({ type: "module" }));
+    writeFileSync(join(folder, "program.js"), PROGRAM);
+    const terms = [network.id, String(network.urls[0]), readFileSync(network.keyFile("alice"), "utf8")];
 
-  const said = execFileSync(process.execPath, ["--import", "tsx", "program.js", ...terms], {
-    cwd: folder,
-    encoding: "utf8",
+    const said = execFileSync(process.execPath, ["--import", "tsx", "program.js", ...terms], {
+      cwd: folder,
+      encoding: "utf8",
+    });
+
+    expect(said.trim()).toBe(`${NEWEST_VERSION},done,done,975,2`);
   });
-
-  expect(said.trim()).toBe("4,done,done,975,2");
-});

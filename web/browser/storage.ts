@@ -2,9 +2,11 @@
 import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
-import type { Browser, Page } from "@playwright/test";
+import { type Browser, type Page, test } from "@playwright/test";
+import { TaggedRequest } from "../src/frames.ts";
 import { parseKeyFile, type SigningKey } from "../src/index.ts";
-import type { Network } from "./network.ts";
+import { Reader } from "../src/wire.ts";
+import { Network } from "./network.ts";
 import { Person } from "./person.ts";
 
 export const CENTURY_MILLIS = 36_500 * 86_400_000;
@@ -31,6 +33,28 @@ export async function aliceReturns(browser: Browser, network: Network, version: 
   await alice.page.goto(String(network.urls[0]));
   return alice;
 }
+
+/** Tests in which she does so, no earlier than at that time. */
+export const returning = (version: number, earliestMillis: number) =>
+  test.extend<{ network: Network; alice: Person }>({
+    network: async ({ browser }, use) => {
+      const network = new Network(Math.max(earliestMillis, Date.now() + 1_000));
+      try {
+        await use(network);
+      } finally {
+        for (const context of browser.contexts()) await context.close();
+        await network.stop();
+      }
+    },
+    alice: async ({ browser, network }, use) => use(await aliceReturns(browser, network, version)),
+  });
+
+const carriesAnAction = (body: Uint8Array) => "action" in TaggedRequest.read(new Reader(body)).request;
+
+export const keepActionsBack = (page: Page) =>
+  page.route(/v1\/batch/, (route) =>
+    carriesAnAction(Uint8Array.from(route.request().postDataBuffer() ?? [])) ? route.abort() : route.continue(),
+  );
 
 /** Each has one store. */
 const DATABASES = { "keyval-store": "keyval", "commons-shelf": "facts", "commons-files": "facts" };

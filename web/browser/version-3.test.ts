@@ -1,27 +1,14 @@
 /** What version 3's page and library have stored, opened by today's after the network has moved. */
 import { join } from "node:path";
-import { test as base, expect } from "@playwright/test";
+import { expect } from "@playwright/test";
 import { FolderStore } from "../src/folder-store.ts";
 import { Action, AlreadyPaid, type Errand, Outbox, queries, toHex } from "../src/index.ts";
-import { Network } from "./network.ts";
-import type { Person } from "./person.ts";
-import { aliceReturns } from "./storage.ts";
+import { returning } from "./storage.ts";
 
 const A_DAY_AFTER_THE_CAPTURE = Date.parse("2027-01-11T12:00Z");
 const KINDS = 46;
 
-const test = base.extend<{ network: Network; alice: Person }>({
-  network: async ({ browser }, use) => {
-    const network = new Network(Math.max(A_DAY_AFTER_THE_CAPTURE, Date.now() + 1_000));
-    try {
-      await use(network);
-    } finally {
-      for (const context of browser.contexts()) await context.close();
-      await network.stop();
-    }
-  },
-  alice: async ({ browser, network }, use) => use(await aliceReturns(browser, network, 3)),
-});
+const test = returning(3, A_DAY_AFTER_THE_CAPTURE);
 
 const endOf = ({ fate }: Errand) =>
   fate.kind === "receipted" ? fate.entry.receipt.inclusion.outcome.verdict : fate.kind;

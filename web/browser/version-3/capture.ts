@@ -7,15 +7,12 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { expect } from "@playwright/test";
 import type * as Folder from "../../src/folder-store.ts";
-import { TaggedRequest } from "../../src/frames.ts";
 import type * as Library from "../../src/index.ts";
-import { Reader } from "../../src/wire.ts";
 import { COMMONS, type Network, test } from "../network.ts";
 import { Person } from "../person.ts";
-import { CENTURY_MILLIS, fileOf, packNetwork, storageOf } from "../storage.ts";
+import { CENTURY_MILLIS, fileOf, keepActionsBack, packNetwork, storageOf } from "../storage.ts";
 
 const RELEASE = dirname(COMMONS);
-const carriesAnAction = (body: Uint8Array) => "action" in TaggedRequest.read(new Reader(body)).request;
 
 test("capture", async ({ browser, network }) => {
   const run = (command: string) => network.commons(...command.split(" "));
@@ -44,9 +41,7 @@ test("capture", async ({ browser, network }) => {
   await expect(alice.card(/In your care/)).toBeVisible();
   await alice.open("Account");
 
-  await alice.page.route(/v1\/batch/, (route) =>
-    carriesAnAction(Uint8Array.from(route.request().postDataBuffer() ?? [])) ? route.abort() : route.continue(),
-  );
+  await keepActionsBack(alice.page);
   const leaveWaiting = async (words: string) => {
     await alice.confirm();
     await expect(alice.log).toContainText(words);

@@ -12,9 +12,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs a program on version 3's own Java library against a network of the newest version. */
+/** Runs a program on an earlier version's own Java library against a network of the newest version. */
 @Timeout(300)
 class OldLibraryTest {
     private enum Part {
@@ -22,9 +22,11 @@ class OldLibraryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void itPaysPostsAndVerifiesItsReceiptsAndItsStatement(boolean isPrivate, @TempDir Path folder) throws Exception {
-        Path classes = new PackedFolders("java-library-3.tar.xz").unpack(Part.CLASSES, folder.resolve("classes"));
+    @CsvSource({"3, false", "3, true", "4, false", "4, true"})
+    void itPaysPostsAndVerifiesItsReceiptsAndItsStatement(int version, boolean isPrivate, @TempDir Path folder)
+            throws Exception {
+        Path classes = new PackedFolders("java-library-" + version + ".tar.xz")
+                .unpack(Part.CLASSES, folder.resolve("classes"));
         String libraries = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
                 .filter(entry -> entry.endsWith(".jar") && !entry.endsWith("-0.1.0.jar"))
                 .collect(Collectors.joining(File.pathSeparator));
@@ -48,7 +50,8 @@ class OldLibraryTest {
                     .start();
 
             assertThat(new String(program.getInputStream().readAllBytes(), UTF_8))
-                    .contains("library 3", "paid DONE", "posted DONE", "outbox DONE", "balance 970", "lines 3");
+                    .contains(
+                            "library " + version, "paid DONE", "posted DONE", "outbox DONE", "balance 970", "lines 3");
             assertThat(network.succeeds("verify @old.receipt")).contains("25 credits");
         }
     }

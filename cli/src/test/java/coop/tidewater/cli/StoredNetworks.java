@@ -87,6 +87,30 @@ abstract class StoredNetworks {
         assertThat(commons("audit @net/node0/node.conf")).contains("Nothing differs");
     }
 
+    /** Of the networks of versions 3 and 4. */
+    void assertThatStatementsAndSpacesAreWhole() throws IOException {
+        for (String member : List.of("alice", "bob", "carol", "dana", "erin", "farm")) {
+            commons("verify @net/expected/" + member + ".csv");
+            commons("statement " + member + " --out @now.csv");
+            assertThat(Files.readAllLines(folder.resolve("now.csv")))
+                    .containsAll(expected(member + ".csv").stream()
+                            .filter(line -> !line.contains("alance"))
+                            .toList());
+        }
+        assertThat(commons("space read 0 --count 20"))
+                .contains("The beans are up")
+                .doesNotContain("Regretted");
+        assertThat(commons("space read 2 --as bob")).contains("For the board alone");
+        assertThat(commons("record get 2 safe --as bob")).contains("Left, then right");
+        assertThat(commons("record list 0 hall/ --as alice")).contains("Choir");
+        assertThat(commons("poll show 1 1")).contains("A new roof?");
+        assertThat(commons("verify @net/roof.tally")).contains("A new roof?");
+    }
+
+    List<String> expected(String name) throws IOException {
+        return Files.readAllLines(wallet.path().resolve("expected").resolve(name));
+    }
+
     String listGivenUp() throws IOException {
         try (Stream<Path> files = Files.list(wallet.path().resolve("node3/data"))) {
             Path kept = files.filter(file -> file.getFileName().toString().startsWith("given-up-"))

@@ -3,7 +3,6 @@ package coop.tidewater.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -15,7 +14,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Tag("long")
 class Version3NetworksTest extends StoredNetworks {
     private static final PackedFolders FIXTURES = new PackedFolders("version-3.tar.xz");
-    private static final List<String> MEMBERS = List.of("alice", "bob", "carol", "dana", "erin", "farm");
 
     enum Moment {
         STOPPED,
@@ -56,22 +54,7 @@ class Version3NetworksTest extends StoredNetworks {
         unpack(moment);
         resume();
 
-        for (String member : MEMBERS) {
-            commons("verify @net/expected/" + member + ".csv");
-            commons("statement " + member + " --out @now.csv");
-            assertThat(Files.readAllLines(folder.resolve("now.csv")))
-                    .containsAll(expected(member + ".csv").stream()
-                            .filter(line -> !line.contains("alance"))
-                            .toList());
-        }
-        assertThat(commons("space read 0 --count 20"))
-                .contains("The beans are up")
-                .doesNotContain("Regretted");
-        assertThat(commons("space read 2 --as bob")).contains("For the board alone");
-        assertThat(commons("record get 2 safe --as bob")).contains("Left, then right");
-        assertThat(commons("record list 0 hall/ --as alice")).contains("Choir");
-        assertThat(commons("poll show 1 1")).contains("A new roof?");
-        assertThat(commons("verify @net/roof.tally")).contains("A new roof?");
+        assertThatStatementsAndSpacesAreWhole();
         assertThat(commons("account dana")).contains("100.00 EUR", "Rent");
         assertThat(commons("account farm")).contains("Supplies", "bonus");
         assertThat(commons("account shop")).contains("ELECTION called", "No. 8");
@@ -181,9 +164,5 @@ class Version3NetworksTest extends StoredNetworks {
 
     private String balanceOf(String member) {
         return commons("account " + member).replaceAll("(?s).* has (\\S+ EUR) \\(proved.*", "$1");
-    }
-
-    private List<String> expected(String name) throws IOException {
-        return Files.readAllLines(wallet.path().resolve("expected").resolve(name));
     }
 }
