@@ -29,7 +29,9 @@ public record DerivedLines(ListableStore store, LongFunction<Block> blocks, Opti
     private static final String CHAINS_AFTER_A_GAP = "import/later";
 
     private static final String DRAFTS = "import/lines";
-    private static final int POSITIONS_PER_DRAFT = 1 << 18;
+
+    /** Until they are written, their lines take up to 540 bytes of heap for each. */
+    public static final int POSITIONS_AT_ONCE = 1 << 18;
 
     /** Of the blocks above one height, up to another. */
     public void write(long afterHeight, long height, Consumer<LineGroup> out) {
@@ -38,7 +40,7 @@ public record DerivedLines(ListableStore store, LongFunction<Block> blocks, Opti
         try {
             for (long next = afterHeight + 1; next <= height; ) {
                 var ofBlocks = new ArrayList<SortedGroups>();
-                for (long positions = 0; positions < POSITIONS_PER_DRAFT && next <= height; next++) {
+                for (long positions = 0; positions < POSITIONS_AT_ONCE && next <= height; next++) {
                     Block block = blocks.apply(next);
                     ofBlocks.add(linesOf(block, chains));
                     positions += block.header().actionCount();

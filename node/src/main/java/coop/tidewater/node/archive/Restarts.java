@@ -7,6 +7,7 @@ import coop.tidewater.ledger.archive.ArchiveStore;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Segment;
 import coop.tidewater.ledger.archive.UnreadableException;
+import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.proof.EpochChange;
 import coop.tidewater.protocol.proof.Lineage;
@@ -14,9 +15,11 @@ import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.state.Reach;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -143,8 +146,35 @@ final class Restarts {
                 .anyMatch(block -> verifier.isGivenUp(block.header()));
     }
 
+    /** Empty if it is missing or has a bad sector. A store that fails has said neither, so that is thrown, and going back is done again. */
     private Optional<byte[]> bytesOf(long segment) {
-        return Curator.attempt(() -> store.get(Segment.nameOf(segment)).orElseThrow());
+        try {
+            return store.get(Segment.nameOf(segment));
+        } catch (UnreadableException badSector) {
+            LOG.log(
+                    WARNING,
+                    Segment.nameOf(segment) + " cannot be read, so no given-up block of it is kept: " + badSector);
+            return Optional.empty();
+        }
+    }
+
+    /** Those that were taken, and whose segment was not whole yet. */
+    void setAsideUnsealed(BlockHeader restart, Collection<Block> unsealed) {
+        unsealed.stream()
+                .collect(Collectors.groupingBy(
+                        block -> Segment.numberOf(block.header().height())))
+                .forEach((segment, blocks) -> {
+                    if (blocks.stream().anyMatch(block -> verifier.isGivenUp(block.header()))) {
+                        setAside(restart, segment, Segment.bytesOf(blocks));
+                    }
+                });
+    }
+
+    private void setAside(BlockHeader restart, long segment, byte[] bytes) {
+        String name = Segment.nameOf(segment);
+        String copy = String.format(Locale.ROOT, "restarts/%09d/%s", restart.epoch(), name);
+        store.put(copy, bytes);
+        LOG.log(WARNING, name + " has blocks that a rescue has given up. It is kept as " + copy);
     }
 
     /**
@@ -161,14 +191,13 @@ final class Restarts {
             String name = Segment.nameOf(segment);
             boolean isToGo = segment > first && Segment.firstHeightOf(segment) > releasedHeight;
             if (isToGo || height < restart.height() || hasGivenUpBlocks(segment)) {
-                String copy = String.format(Locale.ROOT, "restarts/%09d/%s", restart.epoch(), name);
-                bytesOf(segment).ifPresent(bytes -> {
-                    store.put(copy, bytes);
-                    LOG.log(WARNING, name + " has blocks that a rescue has given up. It is kept as " + copy);
+                Optional<byte[]> bytes = bytesOf(segment);
+                if (bytes.isPresent()) {
+                    setAside(restart, segment, bytes.get());
                     if (isToGo) {
                         store.delete(name);
                     }
-                });
+                }
             }
         }
     }

@@ -23,6 +23,7 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Post;
 import coop.tidewater.protocol.state.Reach;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -105,10 +106,7 @@ class RescuedArchiveTest extends WithAnArchive {
                     .isEqualTo(200);
         }
         assertThat(receiptAt(paid)).isEqualTo(paid);
-        assertThat(new Segment((name, offset, length) -> archive.range("restarts/000000000/" + name, offset, length), 1)
-                        .allBlocks())
-                .map(Block::certified)
-                .contains(firstGivenUp);
+        assertThat(keptOf(1)).contains(firstGivenUp);
 
         archive.onWrite = name -> assertThat(name).as("it goes back only once").doesNotStartWith("lines/");
         caughtUp();
@@ -144,6 +142,54 @@ class RescuedArchiveTest extends WithAnArchive {
         }
         running.close();
         assertHoldsOnlyTheTrueHistory();
+    }
+
+    @Test
+    void aStoreThatFailsWhileItGoesBackCostsNoGivenUpBlock() {
+        caughtUp();
+        rescue();
+        client = clientOf(after);
+        archive.onRead = name -> {
+            if (name.equals(Segment.nameOf(1))) {
+                throw new UncheckedIOException(new IOException("503 SlowDown"));
+            }
+        };
+        archive.onWrite = name -> {
+            if (name.contains("passed")) {
+                archive.onRead = _ -> {};
+            }
+        };
+        var _ = catchThrowable(this::caughtUp);
+        archive.onRead = _ -> {};
+
+        caughtUp();
+
+        assertThat(keptOf(1)).contains(firstGivenUp);
+        assertHoldsOnlyTheTrueHistory();
+    }
+
+    @Test
+    void givenUpBlocksAreKeptThoughTheirSegmentWasNotWhole() throws Exception {
+        CertifiedHeader newest = before.order(List.of(before.payment(1))).block();
+        Archiver running =
+                closedAfterwards(new Archiver(archive, Optional.empty(), clientOf(before, after), Optional.empty()));
+        running.catchUp();
+        opened.remove(before);
+        before.close();
+        rescue();
+
+        running.start();
+
+        while (archive.names().stream().noneMatch(name -> name.contains("passed"))) {
+            Thread.sleep(20);
+        }
+        assertThat(keptOf(3)).containsExactly(newest);
+    }
+
+    private List<CertifiedHeader> keptOf(long segment) {
+        return new Segment(
+                        (name, offset, length) -> archive.range("restarts/000000000/" + name, offset, length), segment)
+                .allBlocks().stream().map(Block::certified).toList();
     }
 
     @Test
@@ -217,10 +263,7 @@ class RescuedArchiveTest extends WithAnArchive {
 
         assertThat(new Segment(archive, 4).allBlocks().getLast().header())
                 .isEqualTo(after.ledger.certified().header());
-        assertThat(new Segment((name, offset, length) -> archive.range("restarts/000000000/" + name, offset, length), 4)
-                        .allBlocks())
-                .map(Block::certified)
-                .contains(abandoned);
+        assertThat(keptOf(4)).contains(abandoned);
         assertThat(audit().linesHeight()).isEqualTo(5 * Segment.BLOCKS);
     }
 
