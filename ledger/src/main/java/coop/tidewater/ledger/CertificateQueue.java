@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * meanwhile. All that are saved during one sync share the next. This is only for speed: {@link Ledger#certify} waits if it must.
  */
 public final class CertificateQueue {
-    /** Each keeps its undo logs in the heap, and every reader searches those. With more, the writer waits for the disk. */
+    /** Every reader searches the undo logs of each, however short. With more, the writer waits for the disk. */
     static final int MAX_WAITING_BLOCKS = 32;
 
     private final Ledger ledger;

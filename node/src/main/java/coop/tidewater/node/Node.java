@@ -6,6 +6,7 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import coop.tidewater.ledger.Head;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.node.api.Host;
 import coop.tidewater.node.archive.ArchivePasses;
 import coop.tidewater.node.config.DataFolder;
@@ -195,13 +196,15 @@ public final class Node implements AutoCloseable {
         keeper.complete(history);
         keep(connections).open(head.lineage().newest());
 
+        MemoryBudget memory = platform.memory();
         int helpers = Math.max(1, platform.cores() - 2);
         // On the log's thread, so that what waits to be spilled is bounded by the log's backlog.
         Executor logThread = threads.start("log", Watchdog.BRIEF, Priority.GRAPH);
-        var spill = new PayloadSpill(data.spilledPayloads(), PayloadSpill.HEAP_BYTES, logThread);
+        var spill = new PayloadSpill(data.spilledPayloads(), memory.payloadBytes(), logThread);
         var log = new LogWriter(
                 recovery.log(),
                 logThread,
+                memory.unloggedBytes(),
                 threads::isStopped,
                 mark -> loop.post(replica -> replica.synced(mark)),
                 lastSigned,
@@ -216,12 +219,21 @@ public final class Node implements AutoCloseable {
                 threads.pool("signatures", 1),
                 threads.humblePool("signature-help", helpers),
                 helpers,
+                memory.decodedBytes(),
                 new Prefetcher(ledger, threads.humblePool("prefetch", Prefetcher.THREADS)));
         var logAhead = new LogAheadOfLedger(ledger, recovery.events(), data.firstOpenEpoch());
         Executor applierThread = threads.start("applier", Watchdog.LONG, Priority.LEDGER);
         Gate gate = threads.ledgerGate();
         var applier = new Applier(
-                gate.before(applierThread), ledger, signatures, log, logAhead, loop, connections::certified);
+                gate.before(applierThread),
+                gate.before(threads.start("filler")),
+                ledger,
+                signatures,
+                log,
+                logAhead,
+                loop,
+                memory,
+                connections::certified);
 
         notary = new KeySigner(keys, lastSigned.firstEpoch(), data.firstOpenEpoch());
         notary.enter(roster);
@@ -232,7 +244,6 @@ public final class Node implements AutoCloseable {
                 ledger,
                 gate.before(threads.start("donor")),
                 gate.before(threads.start("donor-of-chains")),
-                gate.before(threads.start("filler")),
                 history,
                 threads.start("tickets", Watchdog.LONG, Priority.GRAPH),
                 log,

@@ -1,6 +1,7 @@
 package coop.tidewater.node;
 
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.node.runtime.Priority;
@@ -37,6 +38,10 @@ public interface Platform {
     RandomGenerator random();
 
     int cores();
+
+    default MemoryBudget memory() {
+        return MemoryBudget.OF_THIS_PROCESS;
+    }
 
     /** The processor time that the calling thread has used, or 0 if that is not known. */
     default long threadNanos() {

@@ -1,5 +1,6 @@
 package coop.tidewater.node;
 
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.node.api.privacy.Privacy;
 import coop.tidewater.node.config.Address;
 import coop.tidewater.node.config.NodeConfig;
@@ -90,6 +91,7 @@ class PeerCostsBenchmark implements Mesh.Listener {
             checkers,
             checkers,
             2,
+            MemoryBudget.STANDARD.decodedBytes(),
             _ -> {});
     private final CountDownLatch linked = new CountDownLatch(2 * (SEATS - 1));
 

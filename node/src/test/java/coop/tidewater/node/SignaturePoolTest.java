@@ -23,7 +23,6 @@ import coop.tidewater.protocol.roster.Roster;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
@@ -48,6 +47,8 @@ class SignaturePoolTest {
     private static final SigningKey KEY = SigningKey.fromSeed(new byte[32]);
     private static final int THREADS = 2;
 
+    private static final int DECODED_BYTES = 1 << 20;
+
     private final Queue<Runnable> turns = new ArrayDeque<>();
     private final List<String> halts = new ArrayList<>();
     private final SpotChecker spotChecker =
@@ -58,6 +59,7 @@ class SignaturePoolTest {
             turns::add,
             turns::add,
             THREADS - 1,
+            DECODED_BYTES,
             _ -> {});
     private final List<Event> vouchedFor = new ArrayList<>();
 
@@ -81,6 +83,7 @@ class SignaturePoolTest {
                 turns::add,
                 turns::add,
                 THREADS - 1,
+                DECODED_BYTES,
                 _ -> {});
         List<Event> events = List.of(eventOf(0, NETWORK, 3), eventOf(2, Hash.ZERO, 2), eventOf(3, NETWORK, 32));
         events.forEach(event -> batching.check(event, COMMITTEE, event.creator(), () -> vouchedFor.add(event)));
@@ -103,6 +106,7 @@ class SignaturePoolTest {
                 turns::add,
                 turns::add,
                 THREADS - 1,
+                DECODED_BYTES,
                 _ -> {});
         List<Item> good = eventOf(0, NETWORK, 4).payload().items();
         Item forged = eventOf(1, Hash.ZERO, 1).payload().items().getFirst();
@@ -145,6 +149,7 @@ class SignaturePoolTest {
                 turns::add,
                 turns::add,
                 0,
+                DECODED_BYTES,
                 _ -> {});
         Event forged = check(0, Hash.ZERO);
         turns.clear();
@@ -246,6 +251,7 @@ class SignaturePoolTest {
                 turns::add,
                 turns::add,
                 1,
+                DECODED_BYTES,
                 decoded::add);
         Item good =
                 Action.sign(NETWORK, 0, KEY, 1, new Operation.Transfer(1, 1)).toItem();
@@ -263,9 +269,10 @@ class SignaturePoolTest {
         };
         assertThat(staysDecoded).accepts(0);
 
-        Payload junk = Payload.of(Collections.nCopies(60, new Item(new byte[Item.MAX_BYTES])));
-        for (int round = 0; round <= SignaturePool.DECODED_PAYLOAD_BYTES / junk.sizeBytes(); round++) {
-            watched.check(eventOf(new Slot(0, round, 0), junk), COMMITTEE, 0, () -> {});
+        // As they travel, they take a seventh of the room.
+        int events = DECODED_BYTES / Action.of(good.bytes()).heapBytes();
+        for (int index = 0; index < events; index++) {
+            watched.trust(eventOf(new Slot(0, index % 100, index / 100), Payload.of(List.of(good))), COMMITTEE);
         }
         takeAllTurns();
         assertThat(staysDecoded).rejects(1);

@@ -8,6 +8,7 @@ import coop.tidewater.ledger.store.Run;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
@@ -38,14 +39,12 @@ public final class History {
     public static final int HEADER_BYTES = 320;
 
     /** Most requests for a receipt are retries, within seconds of its block. Any other is read from the disk. */
-    private static final int MAX_CACHED_ACTIONS = 1 << 19;
-
     private static final int MAX_CACHED_BLOCKS = 512;
 
     private final Genesis genesis;
     private final WriteBehind disk;
     private final LinkedHashMap<Long, Receipts> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
-    private int cachedActions;
+    private long cachedBytes;
 
     /** As far as it has been read from the disk. */
     private volatile Lineage lineage;
@@ -274,10 +273,11 @@ public final class History {
                 || leastRecentFirst.putIfAbsent(receipts.block().header().height(), receipts) != null) {
             return;
         }
-        cachedActions += receipts.size();
+        cachedBytes += receipts.heapBytes();
         while (leastRecentFirst.size() > 1
-                && (cachedActions > MAX_CACHED_ACTIONS || leastRecentFirst.size() > MAX_CACHED_BLOCKS)) {
-            cachedActions -= leastRecentFirst.pollFirstEntry().getValue().size();
+                && (cachedBytes > MemoryBudget.OF_THIS_PROCESS.receiptBytes()
+                        || leastRecentFirst.size() > MAX_CACHED_BLOCKS)) {
+            cachedBytes -= leastRecentFirst.pollFirstEntry().getValue().heapBytes();
         }
     }
 

@@ -49,6 +49,10 @@ public final class Receipts {
         return index < 0 ? Optional.empty() : Optional.of(receipt(index));
     }
 
+    long heapBytes() {
+        return outcomes.heapBytes();
+    }
+
     Hash leaf(int index) {
         return outcomes.leaf(index);
     }

@@ -138,7 +138,7 @@ public final class SkippedBlocks {
         Outcomes outcomes = outcomesOf(block);
         var batch = new Batch();
         History.save(block, outcomes, batch);
-        return () -> {
+        return Checked.weighing(outcomes.heapBytes() + batch.sizeBytes(), () -> {
             long height = block.header().height();
             Map.Entry<Long, Long> gap = gaps.ceilingEntry(height);
             if (gap != null && height >= gap.getValue() && !early.contains(height)) {
@@ -147,7 +147,7 @@ public final class SkippedBlocks {
                 enter(block, outcomes);
             }
             return Delivery.KEPT;
-        };
+        });
     }
 
     private static Outcomes outcomesOf(Block block) {

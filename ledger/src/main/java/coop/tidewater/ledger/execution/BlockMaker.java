@@ -34,7 +34,12 @@ public final class BlockMaker {
     /** The ledger's clock stops here, whatever the nodes' clocks show, so that no rule's deadline can overflow. */
     public static final long LAST_MILLIS = 3L << 61;
 
-    public record Link(Applied applied, byte[] body, Outcomes outcomes, LineLog lines, PastVersions past) {}
+    /** The small objects that even an empty block keeps, for each of the state's tables. */
+    private static final int EMPTY_BLOCK_HEAP_BYTES = 8 << 10;
+
+    /** @param heapBytes of all that is kept for it until it is certified, here and in the state */
+    public record Link(
+            Applied applied, byte[] body, Outcomes outcomes, LineLog lines, PastVersions past, long heapBytes) {}
 
     /**
      * @param placed which of the actions took a position
@@ -68,6 +73,7 @@ public final class BlockMaker {
     private final State state;
     private final Deque<Link> uncertified = new ArrayDeque<>();
     private final LongAdder failedActions = new LongAdder();
+    private long uncertifiedBytes;
     private volatile Applied newest;
     private volatile Committee committee;
 
@@ -96,6 +102,11 @@ public final class BlockMaker {
     /** Of those that are finished. */
     public Applied newest() {
         return newest;
+    }
+
+    /** What the finished blocks take of the heap, until they are certified. */
+    public long uncertifiedBytes() {
+        return uncertifiedBytes;
     }
 
     /** Of the block after the newest. */
@@ -135,6 +146,7 @@ public final class BlockMaker {
         while (uncertified.pollLast() != null) {
             state.undoNewest();
         }
+        uncertifiedBytes = 0;
         begun = state.anchor().header();
         newest = new Applied(begun, state.governance().roster());
         committee = afterCertified;
@@ -254,6 +266,7 @@ public final class BlockMaker {
         }
         requireSame(oldest.applied, certified);
         certifiedPast = oldest.past;
+        uncertifiedBytes -= oldest.heapBytes;
         return uncertified.removeFirst();
     }
 
@@ -383,7 +396,12 @@ public final class BlockMaker {
                 stateRoot,
                 begun.eventsHash(),
                 begun.nextRoster());
-        var link = new Link(new Applied(begun, nextRoster), body.bytes, outcomes, lines, withIt);
+        long heapBytes = EMPTY_BLOCK_HEAP_BYTES
+                + body.bytes.length
+                + outcomes.heapBytes()
+                + lines.heapBytes()
+                + state.newestHeapBytes();
+        var link = new Link(new Applied(begun, nextRoster), body.bytes, outcomes, lines, withIt, heapBytes);
         if (!isPreparing) {
             adopt(link);
         }
@@ -395,6 +413,7 @@ public final class BlockMaker {
         committee = committee.after(begun, link.applied.nextRoster());
         newest = link.applied;
         uncertified.addLast(link);
+        uncertifiedBytes += link.heapBytes;
     }
 
     /** An uncertified block, which must be this one. It does not wait for the roots of a later one. */

@@ -40,6 +40,15 @@ public record CheckedEvent(
         this(hash, epoch, 0, actions, evidence, List.of());
     }
 
+    /** The most that its actions take of the heap. */
+    public long heapBytes() {
+        long bytes = 0;
+        for (Action action : actions) {
+            bytes += action.heapBytes();
+        }
+        return bytes;
+    }
+
     /** The event's own signature must have been checked, and the committee must be that of its epoch. */
     public static CheckedEvent of(Event event, Committee committee) {
         return of(event, committee, action -> action.verifies(committee.network()));

@@ -14,16 +14,29 @@ import java.util.List;
 
 /** The ids and outcomes of one block's actions, with their tree. It is flat, since it is kept for some seconds. */
 public final class Outcomes {
+    /** A position's two hashes in the tree, and its outcome. */
+    private static final int POSITION_HEAP_BYTES = 2 * Hash.BYTES + 48;
+
+    private static final int SKIPPED_ROW_HEAP_BYTES = 56;
+
     /** Each begins with its id. */
     private final Run leaves;
 
     private final List<Outcome> outcomes;
     private final DenseTree tree = new DenseTree();
+    private final long heapBytes;
 
     private Outcomes(Run leaves, List<Outcome> outcomes) {
         this.leaves = leaves;
         this.outcomes = outcomes;
         tree.set(Leaves.hashing(leaves));
+        long skippedRows = 0;
+        for (Outcome outcome : outcomes) {
+            skippedRows += outcome.skipped().size();
+        }
+        this.heapBytes = leaves.sizeBytes()
+                + (long) POSITION_HEAP_BYTES * outcomes.size()
+                + SKIPPED_ROW_HEAP_BYTES * skippedRows;
     }
 
     public static Outcomes of(BlockBody body) {
@@ -36,6 +49,10 @@ public final class Outcomes {
             outcomes.add(leaf.outcome());
         });
         return new Outcomes(leaves.build(), outcomes);
+    }
+
+    public long heapBytes() {
+        return heapBytes;
     }
 
     public int leafBytes() {

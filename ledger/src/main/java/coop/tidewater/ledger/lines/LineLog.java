@@ -53,6 +53,10 @@ public final class LineLog implements SortedGroups {
         return before.extend(line, entries.varint(line.number() + 1));
     }
 
+    public long heapBytes() {
+        return entries.buffer().length + (long) (Long.BYTES + Integer.BYTES) * starts.length;
+    }
+
     @Override
     public Optional<LineGroup> reaching(long account, long position) {
         return sheetsOf(account).reaching(account, position);

@@ -80,7 +80,8 @@ public final class RecentLines implements LineSource {
         List<Unsaved> blocks = open;
         if (!blocks.isEmpty()) {
             open = new ArrayList<>();
-            disk.then(_ -> save(blocks));
+            disk.then(
+                    blocks.stream().mapToLong(block -> block.lines.heapBytes()).sum(), _ -> save(blocks));
         }
     }
 

@@ -61,8 +61,8 @@ public final class LeanBody {
     /** Gives a body that is yet to be checked; an empty one if the lean one is malformed, or names a signer without a key. */
     public static byte[] fill(byte[] lean, LongFunction<Optional<PublicKey>> keyOf) {
         var in = new Decoder(lean);
-        var out = new Encoder(lean.length + lean.length / 2);
         try {
+            var out = new Encoder(filledLength(lean));
             in.skip(MARK.length);
             copyPart(lean, in, out);
             while (in.remaining() > 0) {
@@ -70,18 +70,33 @@ public final class LeanBody {
                 keyOf.apply(signer)
                         .orElseThrow(() -> new MalformedException("no such signer"))
                         .encode(out.varint(signer));
-                // So that it cannot grow by more than half.
-                MalformedException.require(copyPart(lean, in, out) >= Signature.BYTES, "a key has no signature");
+                copyPart(lean, in, out);
             }
-            return out.toBytes();
+            return out.buffer();
         } catch (MalformedException forged) {
             return new byte[0];
         }
     }
 
-    private static int copyPart(byte[] lean, Decoder in, Encoder out) {
+    /** It may be a liar's, and long, so it is copied only once. */
+    private static int filledLength(byte[] lean) {
+        var in = new Decoder(lean);
+        in.skip(MARK.length);
+        int filled = in.varint(lean.length);
+        in.skip(filled);
+        while (in.remaining() > 0) {
+            int signerBytes = Encoder.varintBytes(in.varint());
+            int length = in.varint(lean.length);
+            // So that it cannot grow by more than half.
+            MalformedException.require(length >= Signature.BYTES, "a key has no signature");
+            in.skip(length);
+            filled += signerBytes + PublicKey.BYTES + length;
+        }
+        return filled;
+    }
+
+    private static void copyPart(byte[] lean, Decoder in, Encoder out) {
         int length = in.varint(lean.length);
         out.raw(lean, in.skip(length), length);
-        return length;
     }
 }

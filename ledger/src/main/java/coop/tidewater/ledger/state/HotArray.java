@@ -221,6 +221,14 @@ final class HotArray<T extends StateRecord> implements Records.Array<T> {
         return () -> new StateSummary.Extent(sealedCount, root.join());
     }
 
+    /** What the newest sealed block keeps until it is certified. */
+    long newestHeapBytes() {
+        awaitHashing();
+        return uncertified.getLast().changes.sizeBytes()
+                + undoLogs.get(uncertified.size() - 1).heapBytes()
+                + tree.newestHeapBytes();
+    }
+
     /** Of a sealed block that did not {@link #clear}, before the next has set anything. */
     void undoNewest() {
         awaitHashing();

@@ -36,6 +36,10 @@ final class NumberIndex {
         }
     }
 
+    long heapBytes() {
+        return (long) Long.BYTES * slots.length;
+    }
+
     void prefetch(long[] numbers, int count) {
         long[] table = slots;
         long sum = 0;

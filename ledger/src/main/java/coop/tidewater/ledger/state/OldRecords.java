@@ -11,6 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /** One block's undo log: the records that it has touched, in that order, as they were before it. Readers may search it while it is being filled. */
 @SuppressWarnings("VolatileArrayField") // The index publishes their contents.
 final class OldRecords {
+    private static final int KEY_HEAP_BYTES = 112;
+
     private final NumberIndex places;
     private final Encoder records;
     private volatile byte[] bytes;
@@ -65,6 +67,13 @@ final class OldRecords {
 
     Map<Long, byte[]> keys() {
         return keys;
+    }
+
+    long heapBytes() {
+        return places.heapBytes()
+                + bytes.length
+                + (long) Integer.BYTES * starts.length
+                + (long) KEY_HEAP_BYTES * keys.size();
     }
 
     Decoder at(int place) {

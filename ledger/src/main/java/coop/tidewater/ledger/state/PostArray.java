@@ -180,6 +180,17 @@ public final class PostArray implements Records.Posts {
         }
     }
 
+    /** What the newest sealed block keeps until it is certified. */
+    long newestHeapBytes() {
+        Changes newest = uncertifiedNewestFirst.getFirst();
+        return newest.pages.sizeBytes()
+                + newest.pageRoots.sizeBytes()
+                + newest.bodies.sizeBytes()
+                + newest.erasures.sizeBytes()
+                + (long) Long.BYTES * newest.bodiless.length
+                + pageTree.newestHeapBytes();
+    }
+
     StateSummary.Extent seal() {
         var pages = new Run.Builder(Table.POST_PAGES);
         var roots = new Run.Builder(Table.POST_PAGE_ROOTS);

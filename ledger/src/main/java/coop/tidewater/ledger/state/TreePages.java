@@ -7,6 +7,7 @@ import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.ledger.store.Table;
 import coop.tidewater.ledger.store.WriteBehind;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Numbering;
 import coop.tidewater.protocol.state.Owner;
@@ -33,8 +34,8 @@ public final class TreePages implements Records.Pages {
     private static final int OWNER_BITS = 34;
     private static final int BYTES_LOADED_AT_ONCE = 1 << 18;
 
-    /** The trees of two million members, or seconds' worth of what the ration lets actions touch. */
-    private static final int CACHE_BYTES = 128 << 20;
+    /** Beside the page: its name, and its place among the pinned. */
+    private static final int WRITE_HEAP_BYTES = 160;
 
     /** A reader that is slower than so many blocks may have to begin again. */
     private static final int LINGERING_BLOCKS = 8;
@@ -74,7 +75,7 @@ public final class TreePages implements Records.Pages {
 
     /** It reads as many pages as the cache holds. In order of key, that takes a tenth of what it would one by one. */
     static PageCache load(Store store) {
-        return load(store, CACHE_BYTES);
+        return load(store, MemoryBudget.OF_THIS_PROCESS.pageBytes());
     }
 
     static PageCache load(Store store, int cacheBytes) {
@@ -151,6 +152,15 @@ public final class TreePages implements Records.Pages {
         open = new ArrayList<>();
     }
 
+    /** What the newest sealed block keeps until it is certified. */
+    long newestHeapBytes() {
+        long bytes = 0;
+        for (Write write : uncertified.getLast()) {
+            bytes += WRITE_HEAP_BYTES + write.bytes.length;
+        }
+        return bytes;
+    }
+
     void undoNewest() {
         for (Write write : uncertified.removeLast().reversed()) {
             Write earlier = write.displaced;
@@ -191,7 +201,7 @@ public final class TreePages implements Records.Pages {
     /** Adds the certified pages to a checkpoint. Gives what is to be run, on any thread, once the store has that. */
     public Runnable saveWith(Batch checkpoint) {
         Collection<Write> writes = unsaved.values();
-        checkpoint.addLater(unsavedBytes, () -> {
+        checkpoint.addLater(unsavedBytes + (long) WRITE_HEAP_BYTES * writes.size(), () -> {
             var run = new Run.Builder(Table.TREE_PAGES);
             writes.stream()
                     .sorted(Comparator.comparingLong(write -> write.name.key))

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.store;
 
+import coop.tidewater.ledger.tree.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
@@ -18,14 +19,12 @@ import org.jspecify.annotations.Nullable;
  * moment that they are submitted. After one failure nothing more is written, so the store never has a hole.
  */
 public final class WriteBehind {
-    /** When the disk is this far behind, the writer waits for it. */
-    private static final long MAX_WAITING_BYTES = 256 << 20;
-
     private static final long MIN_GATHERED_BATCH_BYTES = 96 << 10;
     private static final long MAX_GATHERED_BYTES = 24 << 20;
 
     private final Store store;
     private final Executor executor;
+    private final long roomBytes;
     private final Deque<Batch> newestFirst = new ConcurrentLinkedDeque<>();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final List<Batch> gathered = new ArrayList<>();
@@ -36,6 +35,12 @@ public final class WriteBehind {
     private volatile long stepUnderWay;
 
     public WriteBehind(Store store, Executor executor) {
+        this(store, executor, MemoryBudget.OF_THIS_PROCESS.unwrittenBytes());
+    }
+
+    /** @param roomBytes when the disk is this far behind, the writer waits for it */
+    public WriteBehind(Store store, Executor executor, long roomBytes) {
+        this.roomBytes = roomBytes;
         this.store = store;
         this.executor = executor;
     }
@@ -111,6 +116,12 @@ public final class WriteBehind {
         enqueue(() -> step.accept(store));
     }
 
+    /** The same for a step that keeps so much of the heap until it has run. */
+    public void then(long heapBytes, Consumer<Store> step) {
+        waitingBytes.addAndGet(heapBytes);
+        then(step.andThen(_ -> waitingBytes.addAndGet(-heapBytes)));
+    }
+
     /** Calls back once the steps so far are done or have failed. */
     public void whenEnded(Runnable callback) {
         var _ = lastStep.thenRun(callback);
@@ -118,7 +129,7 @@ public final class WriteBehind {
 
     /** Waits if the disk is too far behind, and throws if it has failed. */
     public void awaitRoom() {
-        if (failure != null || waitingBytes.get() > MAX_WAITING_BYTES) {
+        if (failure != null || waitingBytes.get() > roomBytes) {
             drain();
         }
     }

@@ -36,6 +36,16 @@ final class OldNodes {
         return Long.SIZE - 1 - Long.numberOfLeadingZeros(nearest);
     }
 
+    long heapBytes() {
+        long bytes = (long) Integer.BYTES * parts.length();
+        for (int part = 0; part < parts.length(); part++) {
+            if (parts.get(part) instanceof Nodes nodes) {
+                bytes += (long) Long.BYTES * nodes.indexes.length + nodes.hashes.length;
+            }
+        }
+        return bytes;
+    }
+
     void putBackInto(DenseTree tree) {
         for (int part = 0; part < parts.length(); part++) {
             if (parts.get(part) instanceof Nodes nodes) {

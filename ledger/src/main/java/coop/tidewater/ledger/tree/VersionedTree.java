@@ -83,6 +83,11 @@ public final class VersionedTree {
         return applied.root();
     }
 
+    /** Of the newest block's undo log. */
+    public long newestHeapBytes() {
+        return uncertified.getLast().hasOldNodes ? undoLog.getLast().heapBytes() : 0;
+    }
+
     /** The next block's leaves will be the only ones. */
     public void clear() {
         applied.resize(0);

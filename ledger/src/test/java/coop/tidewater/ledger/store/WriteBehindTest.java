@@ -2,6 +2,7 @@ package coop.tidewater.ledger.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 
 class WriteBehindTest {
@@ -33,6 +34,27 @@ class WriteBehindTest {
             disk.submitInBulk(block(height, LONG_BYTES));
         }
         assertThat(store.unsyncedWrites()).isEqualTo(5);
+    }
+
+    @Test
+    void whatAStepKeepsCountsAgainstTheRoomUntilItHasRun() throws InterruptedException {
+        var steps = new LinkedBlockingQueue<Runnable>();
+        var slow = new WriteBehind(store, steps::add, LONG_BYTES);
+        slow.then(LONG_BYTES, _ -> {});
+        slow.awaitRoom();
+        slow.then(1, _ -> {});
+
+        Thread writer = Thread.ofPlatform().daemon().start(slow::awaitRoom);
+        while (writer.isAlive() && writer.getState() != Thread.State.WAITING) {
+            Thread.yield();
+        }
+        assertThat(writer.isAlive()).isTrue();
+        steps.take().run();
+        steps.take().run();
+        writer.join();
+
+        slow.then(LONG_BYTES, _ -> {});
+        slow.awaitRoom();
     }
 
     private static Batch block(long height, int bytes) {

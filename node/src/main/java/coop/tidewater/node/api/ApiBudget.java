@@ -1,6 +1,7 @@
 package coop.tidewater.node.api;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.node.api.session.Caller;
 import java.lang.management.ManagementFactory;
 import java.util.function.BooleanSupplier;
@@ -20,8 +21,6 @@ public record ApiBudget(
         long uplinkBytesPerSecond,
         LongSupplier peerBytesSent,
         BooleanSupplier isCongested) {
-    private static final int HEAP_PARTS = 8;
-
     /** A quarter of the open files, and no fewer than these, are kept for the disk and for peers. */
     private static final int LEAST_RESERVED_FILES = 1_000;
 
@@ -31,7 +30,7 @@ public record ApiBudget(
                 ? system.getMaxFileDescriptorCount()
                 : Integer.MAX_VALUE;
         long spareFiles = Math.max(files / 4, files - Math.max(files / 4, LEAST_RESERVED_FILES));
-        long memoryBytes = Runtime.getRuntime().maxMemory() / HEAP_PARTS;
+        long memoryBytes = MemoryBudget.OF_THIS_PROCESS.clientBytes();
         int connections = (int) Math.min(spareFiles, memoryBytes / 2 / Caller.CONNECTION_BYTES);
         return new ApiBudget(memoryBytes, connections, uplinkBytesPerSecond, peerBytesSent, isCongested);
     }

@@ -25,9 +25,6 @@ public final class LogWriter {
     /** Events are handed over in batches, to spare the writing thread a wake-up for each. */
     private static final int BATCH_EVENTS = 64;
 
-    /** A disk that is this far behind makes the replica wait, which to its peers is just a pause. */
-    private static final int MAX_BACKLOG_BYTES = 128 << 20;
-
     private static final int EVENT_OVERHEAD_BYTES = 512;
     private static final int STOP_CHECK_MILLIS = 100;
 
@@ -44,24 +41,32 @@ public final class LogWriter {
     private final LongConsumer synced;
     private final LastSigned lastSigned;
     private final Step ownEventSynced;
-    private final Semaphore roomBytes = new Semaphore(MAX_BACKLOG_BYTES);
+    private final int maxBacklogBytes;
+    private final Semaphore roomBytes;
     private final List<Entry> batch = new ArrayList<>();
     private final Queue<Entry> handedOver = new ConcurrentLinkedQueue<>();
+    private int batchBytes;
     private volatile long requestedMark;
 
     private long syncedMark;
     private @Nullable Event unsyncedOwn;
 
-    /** @param thread runs tasks in order, and none once it {@code hasStopped}, as it does after one has failed */
+    /**
+     * @param thread runs tasks in order, and none once it {@code hasStopped}, as it does after one has failed
+     * @param maxBacklogBytes at least twice the longest event, so that a batch always fits
+     */
     public LogWriter(
             EventLog log,
             Executor thread,
+            int maxBacklogBytes,
             BooleanSupplier hasStopped,
             LongConsumer synced,
             LastSigned lastSigned,
             Step ownEventSynced) {
         this.log = log;
         this.thread = thread;
+        this.maxBacklogBytes = maxBacklogBytes;
+        this.roomBytes = new Semaphore(maxBacklogBytes);
         this.hasStopped = hasStopped;
         this.synced = synced;
         this.lastSigned = lastSigned;
@@ -82,7 +87,8 @@ public final class LogWriter {
 
     private void add(Entry entry) {
         batch.add(entry);
-        if (batch.size() >= BATCH_EVENTS) {
+        batchBytes += entry.weightBytes;
+        if (batch.size() >= BATCH_EVENTS || batchBytes >= maxBacklogBytes / 2) {
             handOver();
             submit(this::appendHandedOver);
         }
@@ -100,14 +106,13 @@ public final class LogWriter {
     }
 
     public int backlogBytes() {
-        return MAX_BACKLOG_BYTES - roomBytes.availablePermits();
+        return maxBacklogBytes - roomBytes.availablePermits();
     }
 
     private void handOver() {
-        int bytes = batch.stream().mapToInt(Entry::weightBytes).sum();
         try {
             // A thread that has stopped makes no more room, and whoever closes the node waits for this one.
-            while (!roomBytes.tryAcquire(bytes, STOP_CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
+            while (!roomBytes.tryAcquire(batchBytes, STOP_CHECK_MILLIS, TimeUnit.MILLISECONDS)) {
                 if (hasStopped.getAsBoolean()) {
                     throw new IllegalStateException("the event log has stopped");
                 }
@@ -117,6 +122,7 @@ public final class LogWriter {
         }
         handedOver.addAll(batch);
         batch.clear();
+        batchBytes = 0;
     }
 
     private void appendHandedOver() throws IOException {

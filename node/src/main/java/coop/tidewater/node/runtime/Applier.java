@@ -9,6 +9,7 @@ import coop.tidewater.ledger.execution.Applied;
 import coop.tidewater.ledger.execution.BegunBlock;
 import coop.tidewater.ledger.execution.BlockToReplay;
 import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.node.log.LogWriter;
 import coop.tidewater.node.rescue.LogAheadOfLedger;
 import coop.tidewater.node.signatures.SignaturePool;
@@ -30,7 +31,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The ledger's one writer. It applies in the order asked; the replica slows down when too much is uncertified. */
+/**
+ * The ledger's one writer. It applies in the order asked, but begins no block while the uncertified ones fill their share of the heap.
+ * To the replica that is only a slow ledger. It cannot deadlock: the oldest block is always applied, whatever its size, and
+ * no block's certificate needs a later one.
+ */
 public final class Applier {
     /** With so many more blocks waiting, a block's roots are hashed while the next one runs. That delays it a little, and the rest less. */
     private static final int MIN_WAITING_TO_OVERLAP = 2;
@@ -43,8 +48,10 @@ public final class Applier {
     private final LogWriter log;
     private final LogAheadOfLedger logAhead;
     private final ReplicaLoop loop;
+    private final long uncertifiedBytes;
     private final Consumer<Receipts> receipts;
     private final Restorer restorer;
+    private final CheckedAhead past;
     private final CertificateQueue certificates;
     private final AtomicLong restorations = new AtomicLong();
     private final AtomicInteger waitingBlocks = new AtomicInteger();
@@ -55,11 +62,13 @@ public final class Applier {
 
     public Applier(
             Executor thread,
+            Executor fillerThread,
             Ledger ledger,
             SignaturePool signatures,
             LogWriter log,
             LogAheadOfLedger logAhead,
             ReplicaLoop loop,
+            MemoryBudget memory,
             Consumer<Receipts> receipts) {
         this.thread = thread;
         this.ledger = ledger;
@@ -67,9 +76,12 @@ public final class Applier {
         this.log = log;
         this.logAhead = logAhead;
         this.loop = loop;
+        this.uncertifiedBytes = memory.uncertifiedBytes();
+        this.past = new CheckedAhead(
+                work -> fillerThread.execute(() -> RealEffects.restAfter(work)), thread, memory.fetchedBytes());
         this.receipts = receipts;
-        this.restorer = new Restorer(ledger, loop::post);
-        this.certificates = new CertificateQueue(ledger, this::certified, () -> thread.execute(this::certifyWaiting));
+        this.restorer = new Restorer(ledger, loop::post, this::hasRoom);
+        this.certificates = new CertificateQueue(ledger, this::certified, this::wake);
         thread.execute(restorer::reportShortfall);
     }
 
@@ -81,19 +93,19 @@ public final class Applier {
             }
             if (waitingBlocks.get() == 0) {
                 List<CheckedEvent> events = check(committee, likely);
-                prepared = Optional.of(new Checked(likely, events));
-                restorer.extend(() -> ledger.prepare(
-                        committee.id().number(), likely.round(), likely.timeMillis(), likely.judgeMillis(), events));
+                ledger.prepare(
+                        committee.id().number(), likely.round(), likely.timeMillis(), likely.judgeMillis(), events);
             }
         });
     }
 
+    /** It keeps them until the round has begun, since that may have to be tried again. */
     private List<CheckedEvent> check(Committee committee, OrderedRound round) {
         certifyWaiting();
         List<CheckedEvent> events = prepared.filter(earlier -> earlier.round.equals(round))
                 .map(Checked::events)
                 .orElseGet(() -> signatures.finish(round.events(), committee));
-        prepared = Optional.empty();
+        prepared = Optional.of(new Checked(round, events));
         certifyWaiting();
         return events;
     }
@@ -103,6 +115,7 @@ public final class Applier {
             List<CheckedEvent> events = check(committee, round);
             extend(() -> ledger.begin(
                     committee.id().number(), round.round(), round.timeMillis(), round.judgeMillis(), events));
+            prepared = Optional.empty();
         });
     }
 
@@ -127,19 +140,26 @@ public final class Applier {
     }
 
     private void extend(Supplier<Optional<BegunBlock>> begin) {
-        restorer.extend(() -> {
-            Optional<BegunBlock> begun;
-            try {
-                begun = begin.get();
-            } finally {
-                // If the last block went wrong, that is the cause of whatever this one has thrown.
-                finishLast();
-            }
-            unreported = begun;
-            if (waitingBlocks.get() < MIN_WAITING_TO_OVERLAP) {
-                finishLast();
-            }
-        });
+        Optional<BegunBlock> begun;
+        try {
+            begun = begin.get();
+        } finally {
+            // If the last block went wrong, that is the cause of whatever this one has thrown.
+            finishLast();
+        }
+        unreported = begun;
+        if (waitingBlocks.get() < MIN_WAITING_TO_OVERLAP) {
+            finishLast();
+        }
+    }
+
+    private boolean hasRoom() {
+        if (ledger.uncertifiedBytes() > uncertifiedBytes) {
+            // Nobody can certify a block that is not reported.
+            finishLast();
+            certifyWaiting();
+        }
+        return ledger.uncertifiedBytes() <= uncertifiedBytes;
     }
 
     private void finishLast() {
@@ -153,15 +173,24 @@ public final class Applier {
         waitingBlocks.incrementAndGet();
         thread.execute(() -> {
             waitingBlocks.decrementAndGet();
-            if (restorations.get() == before) {
-                step.run();
-            }
+            restorer.extend(() -> {
+                if (restorations.get() == before) {
+                    step.run();
+                }
+            });
         });
     }
 
     void certify(CertifiedHeader certified) {
         certificates.add(certified);
-        thread.execute(this::certifyWaiting);
+        wake();
+    }
+
+    private void wake() {
+        thread.execute(() -> {
+            certifyWaiting();
+            restorer.runHeldBack();
+        });
     }
 
     /** Clients are waiting, so these go ahead of rounds that were asked for earlier. Their own blocks are all applied. */
@@ -190,10 +219,12 @@ public final class Applier {
         });
     }
 
-    /** It checks on the caller's thread. */
     void keep(Filling filling) {
-        var checked = filling.checkFor(ledger);
-        thread.execute(() -> restorer.keep(filling, checked));
+        if (filling.isOfThePast()) {
+            past.add(() -> filling.checkFor(ledger), checked -> restorer.keep(filling, checked));
+        } else {
+            thread.execute(() -> restorer.keep(filling, filling.checkFor(ledger)));
+        }
     }
 
     private void report(Applied applied) {

@@ -21,10 +21,6 @@ import org.jspecify.annotations.Nullable;
  * Their files have no names, so each is gone with its last payload, or with the process. One thread makes all calls.
  */
 public final class PayloadSpill {
-    /** More than the fullest events of all the rounds that are kept while elections end, unless the heap is small. */
-    public static final long HEAP_BYTES =
-            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
-
     private static final long FILE_BYTES = 64 << 20;
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
 

@@ -49,7 +49,6 @@ public record RealEffects(
         Ledger ledger,
         Executor donorThread,
         Executor chainsThread,
-        Executor fillerThread,
         HistoryKeeper history,
         Executor ticketThread,
         LogWriter log,
@@ -109,7 +108,7 @@ public record RealEffects(
     }
 
     /** A short answer may take long to find or to check, so the link does not bound this work. It gets half a core, and holds up no block. */
-    private static void restAfter(Runnable work) {
+    static void restAfter(Runnable work) {
         long beganNanos = System.nanoTime();
         work.run();
         LockSupport.parkNanos(System.nanoTime() - beganNanos);
@@ -220,11 +219,7 @@ public record RealEffects(
 
     @Override
     public void keep(Filling filling) {
-        if (filling.isOfThePast()) {
-            fillerThread.execute(() -> restAfter(() -> applier.keep(filling)));
-        } else {
-            applier.keep(filling);
-        }
+        applier.keep(filling);
     }
 
     @Override

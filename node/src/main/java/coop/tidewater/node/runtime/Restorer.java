@@ -15,24 +15,31 @@ import coop.tidewater.replica.host.Filling;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stands between a {@link Replica} and its ledger's writer, on the writer's thread. It passes on snapshots and their
- * pieces, reports what the ledger lacks, and holds back blocks until the newest page of posts has arrived.
+ * pieces, reports what the ledger lacks, and holds back blocks until the newest page of posts has arrived, and there is room.
  */
 public final class Restorer {
     private final Restorable ledger;
     private final Consumer<Consumer<Replica>> replica;
+    private final BooleanSupplier hasRoom;
+
     /** The replica bounds these, as it does all the blocks that it has given the ledger. */
     private final Queue<Runnable> heldBack = new ArrayDeque<>();
 
     private @Nullable BlockHeader target;
     private Arrears reported = Arrears.UNKNOWN;
 
-    /** @param replica takes inputs for the replica, in order */
-    public Restorer(Restorable ledger, Consumer<Consumer<Replica>> replica) {
+    /**
+     * @param replica takes inputs for the replica, in order
+     * @param hasRoom whether another block may begin. Once that may have changed, {@link #runHeldBack} is to be called
+     */
+    public Restorer(Restorable ledger, Consumer<Consumer<Replica>> replica, BooleanSupplier hasRoom) {
+        this.hasRoom = hasRoom;
         this.ledger = ledger;
         this.replica = replica;
     }
@@ -42,8 +49,9 @@ public final class Restorer {
         heldBack.add(step);
         if (heldBack.size() == 1) {
             runHeldBack();
+        } else {
+            reportShortfall();
         }
-        reportShortfall();
     }
 
     public void restore(Anchor snapshot, List<EpochChange> changes) {
@@ -64,18 +72,19 @@ public final class Restorer {
             replica.accept(core -> core.restored(snapshot, head, lineage));
         }
         runHeldBack();
-        reportShortfall();
     }
 
-    private void runHeldBack() {
+    /** Never from within a step. */
+    public void runHeldBack() {
         try {
-            while (!heldBack.isEmpty()) {
+            while (!heldBack.isEmpty() && hasRoom.getAsBoolean()) {
                 heldBack.element().run();
                 heldBack.remove();
             }
         } catch (NotHeldException notYet) {
             // It changed nothing, and the ledger has noted what it waits for.
         }
+        reportShortfall();
     }
 
     /** To be called at the start, and after a block is certified: if it was a peer's, its posts' bodies are lacking from then on. */

@@ -7,6 +7,7 @@ import coop.tidewater.protocol.proof.Evidence;
 import coop.tidewater.protocol.roster.Committee;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -24,26 +25,47 @@ final class EventCheck {
     volatile @Nullable Thread owner;
     volatile @Nullable Supplier<CheckedEvent> verdicts;
 
-    private final boolean staysDecoded;
+    /** What is left for decoded actions. All of the pool's checks share it. */
+    private final AtomicLong roomBytes;
+
     private final Runnable ifGood;
     private final Consumer<CheckedEvent> whenChecked;
 
     /** So many of its first actions have been checked, and are good. */
     private volatile int goodActions;
 
+    private long takenBytes;
+    private boolean isLetGo;
+
     EventCheck(
             Event event,
             Committee committee,
             long rank,
-            boolean staysDecoded,
+            AtomicLong roomBytes,
             Runnable ifGood,
             Consumer<CheckedEvent> whenChecked) {
         this.event = event;
         this.committee = committee;
         this.rank = rank;
-        this.staysDecoded = staysDecoded;
+        this.roomBytes = roomBytes;
         this.ifGood = ifGood;
         this.whenChecked = whenChecked;
+    }
+
+    /** Two attempts may end, and one may end after the pool has let go. */
+    private synchronized boolean takeRoom(long bytes) {
+        long more = bytes - takenBytes;
+        if (isLetGo || roomBytes.getAndUpdate(left -> left < more ? left : left - more) < more) {
+            return false;
+        }
+        takenBytes = bytes;
+        return true;
+    }
+
+    synchronized void giveBackRoom() {
+        isLetGo = true;
+        roomBytes.addAndGet(takenBytes);
+        takenBytes = 0;
     }
 
     private Supplier<CheckedEvent> decodingWithout(BitSet forged) {
@@ -102,7 +124,7 @@ final class EventCheck {
             }
             CheckedEvent checked =
                     forged.isEmpty() ? ifAllAreGood : decodingWithout(forged).get();
-            verdicts = staysDecoded ? () -> checked : decodingWithout(forged);
+            verdicts = takeRoom(checked.heapBytes()) ? () -> checked : decodingWithout(forged);
             // A node vouches only for what it has checked itself, or liars' words would count twice.
             if (!isTrusted && checked.evidence().stream().noneMatch(Evidence.Forgery.class::isInstance)) {
                 ifGood.run();

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +51,6 @@ public final class SignaturePool {
     /** Forwarded actions come a few at a time, and alone cost five times as much. So after a screening the next ones gather for a while. */
     private static final long SCREENING_GAP_NANOS = 5_000_000;
 
-    /** Decoded, a payload takes four times its bytes. Beyond so many, as in an election that stays open, only verdicts are kept. */
-    public static final int DECODED_PAYLOAD_BYTES = 64 << 20;
-
     private record Repute(boolean isTrusted, boolean isDoubted) {
         Repute with(Repute other) {
             return new Repute(isTrusted || other.isTrusted, isDoubted || other.isDoubted);
@@ -70,10 +68,10 @@ public final class SignaturePool {
     private final SpotChecker spotChecker;
     private final Crew prompt;
     private final Crew humble;
-    /** Only events that the graph holds, so the graph's limits are this map's. */
+    /** Only events that the replica holds, so its limits are this map's. */
     private final Map<EventRef, EventCheck> checks = new ConcurrentHashMap<>();
 
-    private final AtomicLong payloadBytes = new AtomicLong();
+    private final AtomicLong decodedRoomBytes;
 
     /** Kept for as long as the graph keeps the event, since an alarm may come after it was applied. */
     private final NavigableMap<RoundOf, Map<EventRef, Repute>> reputes = new ConcurrentSkipListMap<>(RoundOf.ORDER);
@@ -97,6 +95,7 @@ public final class SignaturePool {
     /**
      * @param promptThread is as urgent as the node's others, since every peer must check what is not vouched for in time
      * @param humbleThreads help with a backlog, which liars can cause
+     * @param decodedBytes beyond so much of the heap, as in an election that stays open, only verdicts are kept
      */
     public SignaturePool(
             ActionVerifier verifier,
@@ -104,8 +103,10 @@ public final class SignaturePool {
             Executor promptThread,
             Executor humbleThreads,
             int humbleCount,
+            long decodedBytes,
             Consumer<CheckedEvent> whenChecked) {
         this.whenChecked = whenChecked;
+        this.decodedRoomBytes = new AtomicLong(decodedBytes);
         this.verifier = verifier;
         this.spotChecker = spotChecker;
         this.prompt = new Crew(promptThread, new Semaphore(1));
@@ -127,12 +128,11 @@ public final class SignaturePool {
     }
 
     private EventCheck newCheck(Event event, Committee committee, long rank, Runnable ifGood) {
-        boolean staysDecoded = payloadBytes.addAndGet(event.payload().sizeBytes()) <= DECODED_PAYLOAD_BYTES;
-        return new EventCheck(event, committee, rank, staysDecoded, ifGood, whenChecked);
+        return new EventCheck(event, committee, rank, decodedRoomBytes, ifGood, whenChecked);
     }
 
     private void letGo(EventCheck check) {
-        payloadBytes.addAndGet(-check.event.payload().sizeBytes());
+        check.giveBackRoom();
         stopWaiting(check);
     }
 
@@ -284,9 +284,13 @@ public final class SignaturePool {
     /** A long event is checked in parts, since it may be trusted meanwhile, or taken over. */
     private void run(List<EventCheck> claimed) {
         var attempts = new ArrayList<EventCheck.Attempt>(claimed.size());
-        claimed.forEach(
-                check -> attempts.add(check.new Attempt(spotChecker.of(check.event, check.committee.roster()))));
-        attempts.removeIf(EventCheck.Attempt::endIfDone);
+        for (EventCheck check : claimed) {
+            // Each holds its event decoded, and a batch may have any number of trusted ones.
+            EventCheck.Attempt attempt = check.new Attempt(spotChecker.of(check.event, check.committee.roster()));
+            if (!attempt.endIfDone()) {
+                attempts.add(attempt);
+            }
+        }
         while (!attempts.isEmpty()) {
             judgeSome(attempts, fullBatch() + verifier.goodBatchSize());
             attempts.removeIf(EventCheck.Attempt::endIfDone);
@@ -339,14 +343,15 @@ public final class SignaturePool {
 
     private CheckedEvent take(Event event, Committee committee) {
         EventCheck check = checks.remove(event.ref());
-        if (check == null) {
-            return CheckedEvent.of(event, committee);
+        if (check != null) {
+            letGo(check);
         }
-        letGo(check);
-        return Objects.requireNonNull(check.verdicts).get();
+        // It may have been forgotten meanwhile.
+        Supplier<CheckedEvent> verdicts = check == null ? null : check.verdicts;
+        return verdicts == null ? CheckedEvent.of(event, committee) : verdicts.get();
     }
 
-    /** Gives up on events of earlier epochs, and on those below this round. For the thread that calls finish. */
+    /** Gives up on events of earlier epochs, and on those below this round. Any thread may call this. */
     public void forgetBelow(long epoch, long round) {
         for (EventCheck check : checks.values()) {
             if (check.event.epoch() < epoch || (check.event.epoch() == epoch && check.event.round() < round)) {

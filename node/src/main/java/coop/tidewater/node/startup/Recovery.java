@@ -122,7 +122,7 @@ public record Recovery(FolderDisk disk, EventLog log, List<Event> events, boolea
             throws IOException {
         var disk = new FolderDisk(data.events());
         var events = new ArrayList<Event>();
-        var spill = new PayloadSpill(data.spilledPayloads(), PayloadSpill.HEAP_BYTES, Runnable::run);
+        var spill = new PayloadSpill(data.spilledPayloads(), platform.memory().payloadBytes(), Runnable::run);
         EventLog log = EventLog.open(disk, network, platform.logSegmentBytes(), platform.random(), event -> {
             spill.admitted(event);
             events.add(event);

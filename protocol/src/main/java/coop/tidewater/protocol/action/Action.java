@@ -39,6 +39,13 @@ public final class Action implements Transaction {
     private static final byte[] DOMAIN = new Encoder().text("commons/action/1").toBytes();
     private static final int NETWORK_TAG_BYTES = 4;
 
+    // In the heap: the objects that every action has, and those of each element of a list.
+    private static final int OBJECTS_HEAP_BYTES = 320;
+    private static final int ELEMENT_HEAP_BYTES = 96;
+
+    /** It is kept whole, and again in its fields. A text may take two bytes there for each, and a packed list three. */
+    private static final int MOST_COPIES = 4;
+
     private final byte[] bytes;
     /** The same array, but for a whole post. */
     private final byte[] bareBytes;
@@ -50,6 +57,7 @@ public final class Action implements Transaction {
     private final long number;
     private final long expiryMillis;
     private final Operation operation;
+    private final int listedElements;
 
     private Action(byte[] bytes) {
         var in = new Decoder(bytes);
@@ -66,6 +74,7 @@ public final class Action implements Transaction {
         in.skip(Signature.BYTES);
         in.finish();
         require(number <= MAX_NUMBER, "an action's number is longer than 62 bits");
+        this.listedElements = in.listedElements();
         this.bytes = bytes;
         this.bareBytes =
                 operation instanceof Operation.WithPost whole && !whole.post().isBare()
@@ -185,6 +194,11 @@ public final class Action implements Transaction {
                         + Post.SALT_BYTES
                         + carrier.post().textBytes()
                 : bytes.length;
+    }
+
+    /** The most that it takes of the heap. */
+    public int heapBytes() {
+        return OBJECTS_HEAP_BYTES + MOST_COPIES * bytes.length + ELEMENT_HEAP_BYTES * listedElements;
     }
 
     /** Whether its signature holds, and so does that of any new key in it. */

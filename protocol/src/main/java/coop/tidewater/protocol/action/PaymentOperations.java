@@ -360,7 +360,7 @@ public sealed interface PaymentOperations permits Operation {
                     RunId.decode(in),
                     in.varint(RunId.MAX_ROWS),
                     in.list(MAX_PATH_HASHES, Hash::decode),
-                    in.list(RunId.BATCH_ROWS, Payment::decodeRow));
+                    in.packedList(RunId.BATCH_ROWS, Payment::decodeRow));
         }
 
         @Override

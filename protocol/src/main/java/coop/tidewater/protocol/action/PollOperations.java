@@ -32,7 +32,7 @@ public sealed interface PollOperations permits Operation {
                 in -> new DrawRoll(
                         in.varint(),
                         in.flag() ? OptionalLong.of(in.varint()) : OptionalLong.empty(),
-                        in.list(DrawRoll.MAX_ACCOUNTS, Decoder::varint),
+                        in.packedList(DrawRoll.MAX_ACCOUNTS, Decoder::varint),
                         in.flag()),
                 Funding.BUSINESS,
                 Retry.ADDS,

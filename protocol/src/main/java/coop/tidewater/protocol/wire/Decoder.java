@@ -21,6 +21,7 @@ public final class Decoder {
     private final byte[] input;
     private final int end;
     private int position;
+    private int listedElements;
 
     public Decoder(byte[] input) {
         this(input, 0, input.length);
@@ -143,7 +144,25 @@ public final class Decoder {
         for (int i = 0; i < count; i++) {
             elements.add(decode.apply(this));
         }
+        listedElements += count;
         return Collections.unmodifiableList(elements);
+    }
+
+    /** The same for many short elements, which as objects would take fifteen times their bytes. Together they have under 64 KiB. */
+    public <T> List<T> packedList(int maxCount, Function<Decoder, T> decode) {
+        var starts = new char[varint(maxCount) + 1];
+        int first = position;
+        for (int i = 1; i < starts.length; i++) {
+            var _ = decode.apply(this);
+            require(position - first <= Character.MAX_VALUE, "a list is too long");
+            starts[i] = (char) (position - first);
+        }
+        return new PackedList<>(Arrays.copyOfRange(input, first, position), starts, decode);
+    }
+
+    /** How many elements its lists have made objects of, so far. */
+    public int listedElements() {
+        return listedElements;
     }
 
     /** Passes over bytes, and says where they began. */

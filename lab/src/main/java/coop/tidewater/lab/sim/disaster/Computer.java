@@ -6,6 +6,7 @@ import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.ledger.store.StoreException;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.node.Connections;
 import coop.tidewater.node.Node;
 import coop.tidewater.node.Platform;
@@ -63,6 +64,7 @@ final class Computer implements Platform, Clock {
     private @Nullable Supervisor supervisor;
     private @Nullable SimulatedConnections connections;
     private boolean diesWithThePower;
+    private MemoryBudget memory = MemoryBudget.STANDARD;
     private int losses;
     private long wholeHeight;
     private long ledgerHeldUntilMicros;
@@ -109,6 +111,11 @@ final class Computer implements Platform, Clock {
     void doom(int changes, boolean losesPower) {
         volume.dieAfter(changes);
         diesWithThePower = losesPower;
+    }
+
+    /** From its next start on. */
+    void give(MemoryBudget other) {
+        memory = other;
     }
 
     /** Its ledger stands still for so long, or until the node stops. All else in the node goes on. */
@@ -347,6 +354,11 @@ final class Computer implements Platform, Clock {
     @Override
     public RandomGenerator random() {
         return random;
+    }
+
+    @Override
+    public MemoryBudget memory() {
+        return memory;
     }
 
     @Override

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ScriptedDisasterTest {
     private static final long PATIENCE_MILLIS = 60_000;
 
-    private interface Script {
+    interface Script {
         void play(Federation federation, List<Computer> nodes) throws IOException;
     }
 
@@ -28,7 +28,7 @@ class ScriptedDisasterTest {
         play(4, seed, script);
     }
 
-    private static void play(int seats, long seed, Script script) throws IOException {
+    static void play(int seats, long seed, Script script) throws IOException {
         var federation = new Federation(seats, Version.newest(), new SplittableRandom(seed), _ -> {});
         SignatureMemo.during(() -> federation.story().during(() -> {
             try (federation) {
@@ -158,7 +158,7 @@ class ScriptedDisasterTest {
         return node.running().orElseThrow().node().ledger().certified().header();
     }
 
-    private static long heightOf(Computer node) {
+    static long heightOf(Computer node) {
         return certifiedBy(node).height();
     }
 }
