@@ -2,6 +2,10 @@ package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.cli.user.RentWords;
+import coop.tidewater.protocol.action.ChangeRent;
+import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.RentChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +52,38 @@ class RentCommandsTest {
             assertThat(network.succeeds("claim arrears bob")).contains("In arrears: 2, with 130 credits left");
             assertThat(network.succeeds("claim list alice")).contains("Owed by it: 2, with 130 credits left");
         }
+    }
+
+    @Test
+    void aChangeSaysWhatItLeftAndARefusalGivesItsTrueReason(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            YearMonth first = YearMonth.now(ZoneOffset.UTC).plusMonths(1);
+            String from = " --from " + first.atDay(1);
+            network.succeeds("rent offer alice 60 --as bob" + from);
+            network.succeeds("rent accept bob 60 --as alice");
+            network.succeeds("rent offer alice 5 --as carol" + from);
+            assertThat(network.fails("rent accept carol 5 --as alice")).contains("another --name");
+
+            network.skipTo(first.plusMonths(1).atDay(10));
+            network.succeeds("claim pay bob Rent --as alice --month " + first.plusMonths(1));
+            assertThat(network.succeeds("rent change alice 50 --as bob --from "
+                            + first.plusMonths(2).atDay(1)))
+                    .doesNotContain("forgive");
+            String left = "for " + first + ": 60 credits left";
+            assertThat(network.succeeds("rent change alice 40 --as bob" + from)).contains(left, "claim forgive");
+            network.succeeds("claim forgive alice Rent 20 --as bob --month " + first);
+            assertThat(network.succeeds("rent change alice 40 --as bob" + from)).doesNotContain("claim forgive");
+            assertThat(network.succeeds("rent end alice " + first.atDay(10) + " --as bob"))
+                    .contains("for " + first + ": 40 credits left", "claim forgive");
+        }
+    }
+
+    @Test
+    void anOfficerIsToldOfTheLimitOnApprovals() {
+        var lowering = new ChangeRent(7, RentChange.amend(1, "Rent", 5, 0));
+
+        assertThat(RentWords.whyNot(lowering, 8, Verdict.UNFIT_CHANGE)).contains("only 4 approvals");
+        assertThat(RentWords.whyNot(lowering, 7, Verdict.UNFIT_CHANGE)).doesNotContain("approvals");
     }
 
     private static void statesThem(SmallNetwork network, YearMonth first) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.ledger.RentModel.Expected;
 import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.access.Tenancy;
@@ -44,8 +45,11 @@ final class RentLife {
     private static final int KINDS = 18;
     private static final List<Long> AMOUNTS = List.of(1L, 10L, 30L, 30L, 31L, 45L, 60L);
 
-    private final Town town = Town.inVersion(Version.THIRD);
-    private final Ledger ledger = town.open();
+    private static final List<Long> GUARDIANS = List.of(6L, 7L);
+    private static final Duration DELAY = Duration.ofDays(3);
+
+    private final Town town;
+    private final Ledger ledger;
     private final List<RentModel> rents = List.of(new RentModel("Rent"), new RentModel("Shed"));
     private final List<String> story = new ArrayList<>();
     private final Townsfolk folk;
@@ -55,8 +59,13 @@ final class RentLife {
 
     private PublicKey tenantsKey = Town.keyOf(TENANT).publicKey();
 
-    /** @param seen is told what kinds of things happen */
-    RentLife(long seed, Consumer<String> seen) {
+    /**
+     * @param version that of its founding. From the fourth on the tenant has guardians, and a leap of over ten days is an outage
+     * @param seen is told what kinds of things happen
+     */
+    RentLife(long seed, int version, Consumer<String> seen) {
+        this.town = version == Version.THIRD ? Town.inVersion(version) : RecordedLives.townIn(version);
+        this.ledger = town.open();
         this.folk = new Townsfolk(new Random(new Random(seed).nextLong()), town, ledger);
         this.seen = seen;
         this.kinds = IntStream.range(0, KINDS)
@@ -65,19 +74,28 @@ final class RentLife {
                 .toList();
         town.vote(ledger, new Change.Issue(EMPLOYER, 1_000_000));
         pass(Duration.ofDays(folk.random.nextInt(40, 100)).toMillis());
+        if (version >= Version.FOURTH) {
+            rents.forEach(rent -> rent.isInVersion4 = true);
+            var guardians = Board.ofGuardians(AccessTest.trustees(GUARDIANS.getFirst(), GUARDIANS.getLast()), 2, DELAY);
+            check("appoint", TENANT, new Operation.Vote(TENANT, new Motion.Appoint(guardians)), Expected.DONE, 0);
+        }
     }
 
-    void live(int steps) {
+    /** @param isUpgraded if not, the ledger is held to the newest version's model all the same */
+    void live(int steps, boolean isUpgraded) {
         int beforeUpgrade = folk.random.nextInt(steps / 3);
         try {
             for (int step = 0; step < steps; step++) {
                 if (step == beforeUpgrade) {
                     story.add("upgrade");
-                    town.upgrade(ledger);
+                    if (isUpgraded) {
+                        town.upgrade(ledger);
+                    }
                     rents.forEach(rent -> rent.isInVersion4 = true);
+                    rents.forEach(rent -> rent.isInVersion5 = true);
                 }
                 step(rents.get(folk.oneIn(6) ? 1 : 0));
-                if (step >= beforeUpgrade) {
+                if (rents.getFirst().isInVersion4 && !folk.account(TENANT).hasDelay()) {
                     rents.forEach(this::compareLists);
                 }
             }
@@ -112,13 +130,14 @@ final class RentLife {
                         new Operation.Transfer(LANDLORD, part, name),
                         rent.transfer(part, balance),
                         part);
-            case 7 -> {
-                var change = ClaimChange.forgive(TENANT, name, ClaimKey.slotOf(month), part);
-                check("forgive", LANDLORD, new Operation.ChangeClaim(LANDLORD, change), rent.forgive(month, part), 0);
-            }
+            case 7 -> forgive(rent, month, part);
             case 8 -> {
                 if (folk.oneIn(3)) {
-                    loseKey();
+                    if (folk.access(TENANT).board().trustees().isEmpty()) {
+                        loseKey();
+                    } else {
+                        recover(rent);
+                    }
                 }
             }
             case Integer _ when !rent.isInVersion4 -> {}
@@ -204,6 +223,39 @@ final class RentLife {
         } else if (!rent.mayHaveLapsed(month)) {
             var refund = new Operation.ChangeClaim(LANDLORD, ClaimChange.refund(TENANT, rent.name, month, amount));
             check("refund", LANDLORD, refund, rent.refund(month, amount), 0);
+        }
+    }
+
+    private void forgive(RentModel rent, long month, long inAll) {
+        var change = ClaimChange.forgive(TENANT, rent.name, ClaimKey.slotOf(month), inAll);
+        check("forgive", LANDLORD, new Operation.ChangeClaim(LANDLORD, change), rent.forgive(month, inAll), 0);
+    }
+
+    /** It takes effect without any action. Version 4 has its bugs unless one of the tenant's then writes it down. */
+    private void recover(RentModel rent) {
+        long coming = rent.latest() + 1;
+        if (folk.oneIn(2) && rent.left(coming) > 1) {
+            long paid = rent.paidOf(coming);
+            var payment = new Operation.PayDebt(TENANT, new Debt.Month(LANDLORD, rent.name, coming), paid, 1, false);
+            check(
+                    "ahead",
+                    TENANT,
+                    payment,
+                    rent.pay(coming, paid, 1, folk.account(TENANT).balance()),
+                    1);
+        }
+        tenantsKey = Town.recruitsKey(story.size());
+        var recovery = new Operation.Recover(TENANT, new NewKey(tenantsKey, Signature.of(new byte[Signature.BYTES])));
+        GUARDIANS.forEach(guardian -> check("recover", guardian, recovery, Expected.DONE, 0));
+        pass(DELAY.toMillis());
+        town.order(ledger);
+        rents.forEach(RentModel::hold);
+        if (!rent.isInVersion5) {
+            perform(TENANT, new Operation.Transfer(TENANT, 1));
+        } else if (folk.oneIn(2)) {
+            passTime(rent);
+        } else if (rent.paidOf(coming) > 0 && rent.left(coming) > 0) {
+            forgive(rent, coming, rent.left(coming));
         }
     }
 
@@ -295,6 +347,8 @@ final class RentLife {
         same(rent, "mandate", listed.map(Tenancy::amount).orElse(0L), rent.permitted);
         same(rent, "hold", listed.map(Tenancy::held).orElse(false), rent.isHeld);
         Optional<Rent> ofMandate = listed.map(one -> Rent.of(one.name(), one.amount(), one.nextMonth(), one.held()));
+        entry(Sorts.RENTS, LANDLORD, TENANT, rent)
+                .ifPresent(terms -> same(rent, "settled month", terms.nextMonth() <= rent.lastSettled(), false));
         Map<Long, Long> owed = rent.listed();
         same(rent, "landlord's list", owedIn(LANDLORD, TENANT, rent, ofMandate, Sorts.RENTS, Sorts.CLAIMS), owed);
         same(

@@ -60,6 +60,7 @@ final class RentModel {
     boolean isHeld;
     boolean isStated;
     boolean isInVersion4;
+    boolean isInVersion5;
     long nowMillis;
 
     private long[] daily = new long[DAYS];
@@ -97,10 +98,14 @@ final class RentModel {
         if (changesIn(after) > MOST_CHANGES) {
             return Expected.REFUSED;
         }
+        boolean hasArrears = fixed.values().stream().anyMatch(month -> month.left() > 0);
+        long dearest = hasArrears ? Long.MAX_VALUE : Arrays.stream(after).max().orElseThrow();
+        long stillCovered = isInVersion5 && !isHeld ? Math.min(permitted, dearest) : 0;
         daily = after;
         offer = null;
         isStated = true;
         permit(most);
+        permitted = Math.max(most, stillCovered);
         return Expected.DONE;
     }
 
@@ -189,6 +194,9 @@ final class RentModel {
             }
             daily = new long[DAYS];
         }
+        if (isInVersion5) {
+            fixed.tailMap(latest(), false).values().removeIf(month -> month.left() == month.amount);
+        }
         permitted = 0;
         isHeld = false;
         endIfOver();
@@ -264,11 +272,20 @@ final class RentModel {
             return Expected.EITHER;
         }
         boolean isOwedYet = fixed.containsKey(month) || (month <= latest() && !awaitsConfirmation());
-        if (more > left(month) || !isOwedYet) {
+        boolean passesOne = isInVersion5
+                && more == left(month)
+                && owedThrough(month - 1)
+                        .anyMatch(earlier -> costsByTheDay(earlier)
+                                && (earlier > latest() || (awaitsConfirmation() && !fixed.containsKey(earlier))));
+        if (more > left(month) || !isOwedYet || passesOne) {
             return Expected.REFUSED;
         }
         settle(month, 0, more);
         return Expected.DONE;
+    }
+
+    private boolean costsByTheDay(long month) {
+        return Arrays.stream(daily, firstDayOf(month), firstDayOf(month + 1)).anyMatch(amount -> amount > 0);
     }
 
     Expected refund(long month, long inAll) {
@@ -355,7 +372,7 @@ final class RentModel {
         return sum == 0 ? 0 : Math.max(1, sum / (firstDayOf(month + 1) - firstDayOf(month)));
     }
 
-    private long lastSettled() {
+    long lastSettled() {
         return fixed.descendingMap().entrySet().stream()
                 .filter(month -> month.getValue().left() == 0)
                 .mapToLong(Map.Entry::getKey)

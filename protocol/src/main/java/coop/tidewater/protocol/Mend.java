@@ -9,7 +9,22 @@ public enum Mend {
     PLAIN_VOTE_ON_HELD_CREDITS(Version.FIFTH),
 
     /** v5-rules-1: an exception in any rule halted every node, and again at each start. Now only its action is refused. */
-    RULE_THAT_THROWS(Version.FIFTH);
+    RULE_THAT_THROWS(Version.FIFTH),
+
+    /** v5-rules-3: forgiving a coming month did not write a due motion down, so the rent owed that month again. Such records are repaired. */
+    SETTLED_MONTH_OWED_AGAIN(Version.FIFTH),
+
+    /** v5-rules-5: forgiving a coming month made a debt of every month before it, even of those that had not begun or were not confirmed. */
+    FAR_FORGIVENESS(Version.FIFTH),
+
+    /** v5-rules-2: a stall put off a motion that had taken effect already, so the rents that it had stopped owed further months. */
+    PAST_MOTION_PUT_OFF(Version.FIFTH),
+
+    /** v5-rules-4: an operator's account could get a mandate by accepting a rent, and could then neither cancel it nor seat new keys. */
+    OPERATORS_MANDATE(Version.FIFTH),
+
+    /** v5-user-1: accepting a cheaper rent lowered the mandate at once, so the dearer months before it could not be collected. */
+    CHEAPER_RENT_LOWERS_MANDATE(Version.FIFTH);
 
     private final int since;
 

@@ -70,12 +70,16 @@ public final class RentCommands {
 
         /** False if it was only signed, or awaits other officers. */
         boolean change(RentChange change) throws IOException {
-            return acting().perform(session -> {
+            boolean isDone = acting().perform(session -> {
                         requireVersion4(session);
                         return new ChangeRent(party.own(), change);
                     })
                     .filter(Outcome::succeeded)
                     .isPresent();
+            if (isDone) {
+                FixedMonths.report(acting(), party.own(), List.of(change));
+            }
+            return isDone;
         }
     }
 

@@ -36,6 +36,7 @@ final class SheetVolley<T extends Operation> implements Outbox.Listening<T> {
     /** The line and the account of each action's row. */
     private final Map<Operation, String> rows = new HashMap<>();
 
+    private final List<RentChange> changedRents = new ArrayList<>();
     private long holding;
 
     private SheetVolley(Acting acting) {
@@ -57,6 +58,7 @@ final class SheetVolley<T extends Operation> implements Outbox.Listening<T> {
             session.outbox().changeRents(acting.signersAccount(), acting.key().secret(), all, volley);
             session.keepPosition();
         }
+        FixedMonths.report(acting, landlord, volley.changedRents);
         volley.report();
     }
 
@@ -128,10 +130,15 @@ final class SheetVolley<T extends Operation> implements Outbox.Listening<T> {
         Verdict verdict = sent.receipt().outcome().verdict();
         if (verdict == Verdict.DONE || (verdict == Verdict.CLAIM_EXISTS && operation instanceof ChangeRent)) {
             holding++;
+            if (operation instanceof ChangeRent rent) {
+                changedRents.add(rent.change());
+            }
         } else {
             warn(
                     operation,
-                    operation instanceof ChangeRent rent ? RentWords.whyNot(rent.change(), verdict) : verdict.reason());
+                    operation instanceof ChangeRent rent
+                            ? RentWords.whyNot(rent, sent.action().signer(), verdict)
+                            : verdict.reason());
         }
     }
 

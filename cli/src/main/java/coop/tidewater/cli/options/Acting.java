@@ -222,7 +222,8 @@ public final class Acting {
         if (!outcome.succeeded() && !wasEnrolled && outcome.verdict() != Verdict.APPROVED) {
             if (done.action().operation() instanceof ChangeRent asked) {
                 throw new CommandException(
-                        RentWords.whyNot(asked.change(), outcome.verdict()), new RefusedException(outcome.verdict()));
+                        RentWords.whyNot(asked, done.action().signer(), outcome.verdict()),
+                        new RefusedException(outcome.verdict()));
             }
             throw new CommandException(
                     outcome.verdict().reason()

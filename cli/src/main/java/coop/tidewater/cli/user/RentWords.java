@@ -3,6 +3,8 @@ package coop.tidewater.cli.user;
 import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Rents;
 import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.Rent;
@@ -67,8 +69,22 @@ public final class RentWords {
     }
 
     /** What a refusal means for that deed. */
-    public static String whyNot(RentChange change, Verdict verdict) {
+    public static String whyNot(ChangeRent asked, long signer, Verdict verdict) {
+        String why = whyNot(asked.change(), verdict);
+        return verdict == Verdict.UNFIT_CHANGE && signer != asked.account()
+                ? ("an officer can have only %d approvals open: have the others approve those, and then repeat this."
+                                + " If you have fewer open, %s")
+                        .formatted(Access.MAX_VOTES_OF_OFFICER, why)
+                : why;
+    }
+
+    private static String whyNot(RentChange change, Verdict verdict) {
         return switch (verdict) {
+            case MANDATE_EXISTS ->
+                "the account has another mandate called " + quoted(change.name())
+                        + ", and each needs a name of its own. Ask the landlord to offer the rent again with another --name";
+            case KEY_HELD_BY_ROSTER ->
+                "an operator's account can have no mandate, so the rent must be offered to another";
             case NOT_DUE ->
                 "a rent cannot begin in a month that is over, nor in or before one that is paid, forgiven or written down as owed under its name";
             case CLAIM_EXISTS -> "the tenant has accepted those terms already";
@@ -87,7 +103,10 @@ public final class RentWords {
                 switch (change.deed()) {
                     case END, GIVE_NOTICE -> "it ends earlier already, and only a new offer can extend it";
                     case ACCEPT, ALLOW -> "the account has 16 mandates, or the rent has too many unpaid changes";
-                    default -> "that is the same account, or the rent has too many unpaid changes";
+                    default ->
+                        change.deed() == RentChange.Deed.AMEND
+                                ? "the rent has too many unpaid changes"
+                                : "that is the same account, or the rent has too many unpaid changes";
                 };
             default -> verdict.reason();
         };

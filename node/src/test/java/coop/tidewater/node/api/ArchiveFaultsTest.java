@@ -13,6 +13,7 @@ import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.store.Store;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
@@ -34,6 +35,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,10 +44,30 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 
 /** An archive whose store fails, or which lies. */
 class ArchiveFaultsTest extends WithAnArchive {
+    @Test
+    void anArchiveThatMeetsALaterVersionSaysOnceWhichReleaseItNeeds() throws Exception {
+        start(new ScriptedNode());
+        Archiver archiver = newArchiver();
+        node.endEpochBy(new Change.Upgrade(Version.newest() + 1, 0));
+        passTo(Segment.BLOCKS);
+        var said = new ArrayList<String>();
+        Logger log = Logger.getLogger(Archiver.class.getName());
+        log.setFilter(record -> said.add(record.getMessage()));
+        try {
+            archiver.catchUp();
+            archiver.catchUp();
+        } finally {
+            log.setFilter(null);
+        }
+
+        assertThat(said).singleElement().asString().contains("names protocol " + (Version.newest() + 1));
+    }
+
     @Test
     void anArchiveThatCannotWriteDoesNotGoOnFillingItsHeap() throws Exception {
         start(new ScriptedNode());

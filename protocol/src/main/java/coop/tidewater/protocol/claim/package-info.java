@@ -57,7 +57,7 @@
  *
  * <h2>Rents</h2>
  *
- * <p>Two accounts have one rent of each name. A month is <em>fixed</em> once any of it is paid or forgiven, or a later month is settled.
+ * <p>Version 4 differs by its missing {@linkplain coop.tidewater.protocol.Mend mends}. Two accounts have one rent of each name. A month is <em>fixed</em> once any of it is paid or forgiven, or a later month is settled.
  * No change alters a fixed month.
  *
  * <ul>
@@ -67,6 +67,8 @@
  *       the running rent.
  *   <li>{@code rent accept} (tenant): Owes the offer from its first day, even if that is past, unless a month from then on has been fixed
  *       since. A running rent of that name keeps its earlier days, unless they await confirmation, and gives up the later ones.
+ *       The mandate is for the ceiling. If one was running and not held, it keeps as much of its amount as any unsettled day costs, and all
+ *       of it while a fixed month is owed.
  *   <li>{@code rent change} (landlord): Sets the amount from a day on, up to the last day. If any day gets dearer, the amount must be
  *       within the ceiling, and the day at least 30 days after today in UTC. For more, make a new offer.
  *   <li>{@code rent end} (landlord): Sets the last day, which may be past. It can never be moved later.
@@ -86,7 +88,7 @@
  * <ul>
  *   <li>A collection is for all that is left of one month that has begun, if the mandate covers that.
  *   <li>Coming months are paid in their order, each once the one before is paid in full. One can be forgiven only once a part of it is
- *       paid.
+ *       paid. Forgiving all that is left of a month gets <em>not due</em> if it would fix one that has not begun or awaits confirmation.
  *   <li>A month can be refunded for at least 400 days after it was settled, or until it is over if the tenant's quota is full.
  *   <li>Once its last settled month is over, the name of an ended rent that owes nothing is an ordinary reference again.
  *   <li>A held rent can be paid by hand, but nobody can collect it, or forgive a month that is not yet owed.
@@ -103,6 +105,7 @@
  *       for a tenant's notice.
  *   <li><em>unfit change</em>: a later last day, over 12 steps, a 17th mandate, or one account on both sides.
  *   <li><em>mandate exists</em>: a mandate of that name that is not a monthly one to that landlord.
+ *   <li><em>key held by roster</em>: accepting or allowing for a seated operator's account.
  * </ul>
  *
  * <h2>A rent that the tenant sets up</h2>

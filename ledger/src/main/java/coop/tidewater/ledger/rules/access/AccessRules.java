@@ -126,6 +126,11 @@ public final class AccessRules {
         return account.steward() && account.coop() == coop;
     }
 
+    /** Every rule that gives an account a mandate, a key or a vote asks this. A seated operator's has one key, and nothing else. */
+    public Verdict mayExtend(long account) {
+        return records.governance().seatOperatedBy(account).isPresent() ? Verdict.KEY_HELD_BY_ROSTER : Verdict.DONE;
+    }
+
     public Verdict addKey(ActingAccount signer, PublicKey key) {
         return change(signer, signer.number(), voter -> voter.addKey(key));
     }
@@ -150,6 +155,9 @@ public final class AccessRules {
         if (motion instanceof Motion.Grant(Mandate.Monthly rent) && (isClosed(rent.recipient()) || isClosed(ward))) {
             return Verdict.ACCOUNT_CLOSED;
         }
+        if (motion instanceof Motion.Cancel && isOperatorWithAMandate(ward)) {
+            return storeResult(signer, ward, voterOf(signer).vote(ward, motion));
+        }
         return change(
                 signer,
                 ward,
@@ -157,6 +165,12 @@ public final class AccessRules {
                         ward,
                         motion,
                         withoutSettledMonths(ward, motion, withoutBackdating(ward, voter.vote(ward, motion)))));
+    }
+
+    private boolean isOperatorWithAMandate(long account) {
+        return mends.has(Mend.OPERATORS_MANDATE)
+                && mayExtend(account) != Verdict.DONE
+                && !electorate.accessOf(account).mandates().isEmpty();
     }
 
     /** Officers cannot be rid of their voters by ceasing to be a treasury. */
@@ -225,10 +239,11 @@ public final class AccessRules {
         if (records.accounts().get(ward).isEmpty()) {
             return Verdict.NO_SUCH_ACCOUNT;
         }
-        if (records.governance().seatOperatedBy(ward).isPresent()) {
-            return Verdict.KEY_HELD_BY_ROSTER;
-        }
-        Voter.Result result = change.apply(voterOf(signer));
+        Verdict verdict = mayExtend(ward);
+        return verdict == Verdict.DONE ? storeResult(signer, ward, change.apply(voterOf(signer))) : verdict;
+    }
+
+    private Verdict storeResult(ActingAccount signer, long ward, Voter.Result result) {
         if (result.verdict() != Verdict.DONE) {
             return result.verdict();
         }

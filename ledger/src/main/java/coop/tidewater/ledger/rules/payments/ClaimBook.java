@@ -175,6 +175,35 @@ public final class ClaimBook {
         return before;
     }
 
+    /** Removes the open claim of a month that is on record as settled, and says whether there was one. */
+    boolean dropIfSettled(long creditor, ClaimKey key) {
+        boolean isBoth = key.isOfRent()
+                && find(creditor, key).isPresent()
+                && trees.of(Sorts.PAID, key.party())
+                        .get(key.withParty(creditor))
+                        .isPresent();
+        if (isBoth) {
+            remove(creditor, key);
+            releaseIfQuit(creditor, key.party());
+        }
+        return isBoth;
+    }
+
+    /** Removes the claims of months that have not begun, and of which nothing is paid or forgiven. It reads little unless it finds some. */
+    void dropUntouchedAhead(long creditor, long debtor, String name) {
+        ClaimKey first = ClaimKey.of(debtor, name, ClaimKey.slotOf(Months.latestAt(timeMillis) + 1));
+        for (Optional<ClaimKey> next = Optional.of(first).filter(_ -> mayHaveAny(creditor)); next.isPresent(); ) {
+            Entries.Range<ClaimKey, Claim> some =
+                    trees.of(Sorts.CLAIMS, creditor).from(next.get(), FEW_CLAIMS, first::hasNameOf);
+            List<ClaimKey> untouched = some.entries().stream()
+                    .filter(month -> month.getValue().left() == month.getValue().amount())
+                    .map(Map.Entry::getKey)
+                    .toList();
+            untouched.forEach(key -> remove(creditor, key));
+            next = some.next().filter(_ -> !untouched.isEmpty());
+        }
+    }
+
     /** The room of the tenant's mandate, or of a month that is owed, covers the entry. */
     void acceptTenant(long landlord, long tenant) {
         var accepted = trees.of(Sorts.ACCEPTED_TENANTS, landlord);

@@ -3,6 +3,7 @@ package coop.tidewater.ledger.rules.payments;
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.Mend;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Verdict;
@@ -120,6 +121,9 @@ public final class ClaimRules {
         if (key.isOfRent() && isUnconfirmed(creditor, change)) {
             return ChangePlan.refused(Verdict.MANDATE_HELD);
         }
+        if (key.isOfRent() && !claim.withForgiven(inAll).isOpen() && isOutOfTurn(creditor, change)) {
+            return ChangePlan.refused(Verdict.NOT_DUE);
+        }
         return debts.hasRoomFor(creditor, key, claim.withForgiven(inAll))
                 ? putting(creditor, key, claim.withForgiven(inAll)).madeIf(inAll == claim.forgiven())
                 : ChangePlan.refused(Verdict.OVER_BUDGET);
@@ -128,9 +132,30 @@ public final class ClaimRules {
     /** One that has not begun is a debt only once a part of it is paid. */
     private Optional<Claim> monthOf(long creditor, ClaimChange change) {
         ClaimKey key = change.key();
-        return key.party() == ClaimKey.ANYBODY || key.month() > Months.latestAt(timeMillis)
-                ? claims.find(creditor, key)
-                : debts.between(key.party(), creditor).find(new Debt.Month(creditor, change.name(), key.month()));
+        if (key.party() == ClaimKey.ANYBODY) {
+            return claims.find(creditor, key);
+        }
+        if (key.month() <= Months.latestAt(timeMillis)) {
+            return find(key.party(), new Debt.Month(creditor, change.name(), key.month()));
+        }
+        if (debts.mends().has(Mend.SETTLED_MONTH_OWED_AGAIN)) {
+            debts.openRent(key.party(), creditor, change.name());
+            debts.rents().dropIfSettled(creditor, key);
+        }
+        return claims.find(creditor, key);
+    }
+
+    private Optional<Claim> find(long tenant, Debt.Month month) {
+        return debts.about(tenant, month).find(month);
+    }
+
+    /** Settling a month writes down the earlier ones. */
+    private boolean isOutOfTurn(long creditor, ClaimChange change) {
+        long month = change.key().month();
+        return debts.mends().has(Mend.FAR_FORGIVENESS)
+                && debts.rent(change.party(), creditor, change.name())
+                        .filter(rent -> debts.rents().passesOverWhatIsNotOwed(change.party(), creditor, rent, month))
+                        .isPresent();
     }
 
     /** Whether it is a month of a held rent, which may be a thief's. Only its debtor can make that a debt. */
@@ -187,8 +212,7 @@ public final class ClaimRules {
         long month = refund.key().month();
         return Optional.of(month)
                 .filter(_ -> Months.number(Months.named(month)) == month)
-                .flatMap(_ ->
-                        debts.between(refund.party(), landlord).find(new Debt.Month(landlord, refund.name(), month)))
+                .flatMap(_ -> find(refund.party(), new Debt.Month(landlord, refund.name(), month)))
                 .map(found -> found.withName(ClaimReference.ofRefund(found.name(), month)));
     }
 

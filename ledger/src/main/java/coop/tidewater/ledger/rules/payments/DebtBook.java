@@ -5,6 +5,7 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Trees;
 import coop.tidewater.ledger.rules.access.AccessRules;
 import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.Mends;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -35,6 +36,7 @@ public final class DebtBook {
     private final AccessRules accessRules;
     private final Book.Source source;
     private final long timeMillis;
+    private final Mends mends;
     private final long datedFromSecond;
 
     public DebtBook(Records records, Trees trees, RentBook rents, AccessRules accessRules, BlockContext block) {
@@ -44,6 +46,7 @@ public final class DebtBook {
         this.accessRules = accessRules;
         this.source = new TreeSource(trees);
         this.timeMillis = block.timeMillis();
+        this.mends = block.mends();
         this.datedFromSecond =
                 Math.max(block.genesis().timeMillis(), block.versionEnds().lastMillis()) / 1000 + 1;
     }
@@ -82,6 +85,10 @@ public final class DebtBook {
         return accessRules;
     }
 
+    Mends mends() {
+        return mends;
+    }
+
     long timeMillis() {
         return timeMillis;
     }
@@ -90,15 +97,26 @@ public final class DebtBook {
         return accounts.get(account).orElseThrow().accessAt(timeMillis);
     }
 
-    /** For requests. To read claims, name their creditor. */
+    /** For requests. To read a claim, name it. */
     Book of(long payer) {
         return new Book(source, payer, accessOf(payer), timeMillis, datedFromSecond);
     }
 
-    /** A motion whose time has come may have stopped a rent between the two, whose months are then written down first. */
-    Book between(long payer, long creditor) {
-        accessRules.settleRents(payer, creditor);
+    /** The one way to a debt's claim. What is due is written down first, since a motion whose time has come may have stopped its rent. */
+    Book about(long payer, Debt.Claimed debt) {
+        if (debt instanceof Debt.Month) {
+            openRent(payer, debt.creditor(), debt.name());
+            rents.dropIfSettled(debt.creditor(), debt.keyFor(payer));
+        } else {
+            accessRules.settleRents(payer, debt.creditor());
+        }
         return of(payer);
+    }
+
+    /** The same before a rent is read or changed as a whole. */
+    void openRent(long tenant, long landlord, String name) {
+        accessRules.settleRents(tenant, landlord);
+        rents.repair(tenant, landlord, name, accessOf(tenant).monthly(name, landlord));
     }
 
     /** Paying whole months that have begun, the oldest first, needs none. */

@@ -184,10 +184,7 @@ public final class PaymentRules {
     private Verdict collect(long signer, Operation.Collect wanted, Mandate.Monthly rent, long month) {
         long payer = wanted.payer();
         var debt = new Debt.Month(rent.recipient(), rent.name(), month);
-        Claim owed = debts.between(payer, rent.recipient())
-                .find(debt)
-                .filter(Claim::isOpen)
-                .orElse(null);
+        Claim owed = debts.about(payer, debt).find(debt).filter(Claim::isOpen).orElse(null);
         if (owed == null) {
             return Verdict.NOT_DUE;
         }

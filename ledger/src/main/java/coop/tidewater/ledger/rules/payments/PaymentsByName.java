@@ -200,7 +200,9 @@ final class PaymentsByName {
                 .forEach(month -> all.put(
                         named.withSlot(ClaimKey.slotOf(month)),
                         found.month(month).orElseThrow())));
-        claims.named(creditor, named).forEach(written -> all.put(written.getKey(), written.getValue()));
+        claims.named(creditor, named).stream()
+                .filter(written -> !debts.rents().dropIfSettled(creditor, written.getKey()))
+                .forEach(written -> all.put(written.getKey(), written.getValue()));
         all.tailMap(named.withSlot(ClaimKey.slotOf(lastMonth + 1))).clear();
         return all;
     }
@@ -238,12 +240,15 @@ final class PaymentsByName {
     private Optional<Rent> rentCalled(String name, long creditor) {
         for (Mandate.Monthly mandate : rents) {
             if (mandate.recipient() == creditor && fold(mandate.name()).equals(fold(name))) {
-                return debts.rents().find(payer, creditor, name, Optional.of(mandate));
+                return repairedRent(name, creditor, Optional.of(mandate));
             }
         }
-        return claims.mayHaveAny(creditor)
-                ? debts.rents().recorded(payer, ClaimKey.of(creditor, name, 0))
-                : Optional.empty();
+        return claims.mayHaveAny(creditor) ? repairedRent(name, creditor, Optional.empty()) : Optional.empty();
+    }
+
+    private Optional<Rent> repairedRent(String name, long creditor, Optional<Mandate.Monthly> mandate) {
+        debts.rents().repair(payer, creditor, name, mandate);
+        return debts.rents().find(payer, creditor, name, mandate);
     }
 
     private String fold(String name) {

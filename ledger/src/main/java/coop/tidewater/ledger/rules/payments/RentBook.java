@@ -5,6 +5,8 @@ import coop.tidewater.ledger.rules.Trees;
 import coop.tidewater.ledger.rules.VersionEnds;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.Mend;
+import coop.tidewater.protocol.Mends;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
@@ -18,12 +20,14 @@ import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
  * The one place where a {@link Rent} or its offer is written, and where a rent follows its mandate. A rent has a record only if that
  * says more than its mandate does. The record needs no room: a mandate's covers it, and it costs less than one.
  */
-public record RentBook(Records records, Trees trees, Meter meter, ClaimBook claims, VersionEnds ends, long timeMillis) {
+public record RentBook(
+        Records records, Trees trees, Meter meter, ClaimBook claims, VersionEnds ends, Mends mends, long timeMillis) {
     /** @param mandate the tenant's with that name, to that landlord */
     Optional<Rent> find(long tenant, long landlord, String name, Optional<Mandate.Monthly> mandate) {
         return recorded(tenant, ClaimKey.of(landlord, name, 0))
@@ -34,6 +38,21 @@ public record RentBook(Records records, Trees trees, Meter meter, ClaimBook clai
         return claims.mayHaveAny(key.party())
                 ? trees.of(Sorts.RENTS_OWED, tenant).get(key)
                 : Optional.empty();
+    }
+
+    /** Takes a settled month out of a record into which version 4 has put it back. */
+    void repair(long tenant, long landlord, String name, Optional<Mandate.Monthly> mandate) {
+        if (!mends.has(Mend.SETTLED_MONTH_OWED_AGAIN)) {
+            return;
+        }
+        recorded(tenant, ClaimKey.of(landlord, name, 0))
+                .ifPresent(rent -> claims.firstSettled(tenant, landlord, name, rent.nextMonth())
+                        .ifPresent(month -> put(tenant, landlord, rent.without(month, month + 1), mandate)));
+    }
+
+    /** The same for a claim that such a record has led to. It says whether there was one. */
+    boolean dropIfSettled(long landlord, ClaimKey key) {
+        return mends.has(Mend.SETTLED_MONTH_OWED_AGAIN) && claims.dropIfSettled(landlord, key);
     }
 
     /** The last month that was owed though its claim had no room, or -1. It goes when the rent is next written. */
@@ -99,6 +118,13 @@ public record RentBook(Records records, Trees trees, Meter meter, ClaimBook clai
         return unwritten(tenant, landlord, rent, lastMonth).length * Prices.of(Claim.ofRent(rent.name(), 1, 0));
     }
 
+    /** Whether settling that month would make a debt of one that has not begun, or that its tenant has yet to confirm. */
+    boolean passesOverWhatIsNotOwed(long tenant, long landlord, Rent rent, long month) {
+        return month > rent.nextToPayAhead(Months.latestAt(timeMillis))
+                || LongStream.of(unwritten(tenant, landlord, rent, month - 1))
+                        .anyMatch(earlier -> !rent.isAgreed(earlier));
+    }
+
     private long[] unwritten(long tenant, long landlord, Rent rent, long lastMonth) {
         return rent.months(lastMonth)
                 .filter(month -> trees.hasAccount(landlord)
@@ -135,6 +161,10 @@ public record RentBook(Records records, Trees trees, Meter meter, ClaimBook clai
         for (Mandate.Monthly old : earlier) {
             if (!goesOn(old, changed)) {
                 Optional<Mandate.Monthly> next = changed.monthly(old.name(), old.recipient());
+                repair(tenant, old.recipient(), old.name(), Optional.of(old));
+                if (next.isEmpty() && mends.has(Mend.FAR_FORGIVENESS)) {
+                    claims.dropUntouchedAhead(old.recipient(), tenant, old.name());
+                }
                 put(tenant, old.recipient(), after(tenant, before, old, changed), next);
             }
         }

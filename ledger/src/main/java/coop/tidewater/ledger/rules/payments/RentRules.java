@@ -2,6 +2,7 @@ package coop.tidewater.ledger.rules.payments;
 
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.Mend;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Collected;
 import coop.tidewater.protocol.access.Mandate;
@@ -36,7 +37,7 @@ public record RentRules(DebtBook debts) {
 
     private record Planner(DebtBook debts, ActingAccount signer, long landlord, long tenant, RentChange change) {
         ChangePlan plan() {
-            debts.accessRules().settleRents(tenant, landlord);
+            debts.openRent(tenant, landlord, change.name());
             Optional<Rent> found = debts.rent(tenant, landlord, change.name());
             Rent rent = found.orElseGet(() -> Rent.none(change.name()));
             Optional<RentOffer> offer = debts.rents().offer(landlord, tenant, change.name());
@@ -105,10 +106,25 @@ public record RentRules(DebtBook debts) {
             if (verdict != Verdict.DONE) {
                 return ChangePlan.refused(verdict);
             }
-            return granting(stated, () -> {
+            return granting(stated, stillCovered(stated), () -> {
                 dropOffer();
                 debts.claims().acceptTenant(landlord, tenant);
             });
+        }
+
+        /** As much of the running mandate as the earlier days need. Raises go by the rent's ceiling, so it allows none. */
+        private long stillCovered(Rent stated) {
+            if (!debts.mends().has(Mend.CHEAPER_RENT_LOWERS_MANDATE)) {
+                return 0;
+            }
+            long running = debts.accessOf(tenant)
+                    .monthly(stated.name(), landlord)
+                    .filter(mandate -> !mandate.held())
+                    .map(Mandate.Monthly::amount)
+                    .orElse(0L);
+            return debts.claims().owesRent(tenant, landlord, stated.name())
+                    ? running
+                    : Math.min(running, stated.highestAmount());
         }
 
         private ChangePlan allow(Rent rent) {
@@ -119,7 +135,7 @@ public record RentRules(DebtBook debts) {
                     < rent.notBefore(Months.earliestAt(debts.timeMillis())).highestAmount()) {
                 return ChangePlan.refused(Verdict.BEYOND_CEILING);
             }
-            return granting(rent, () -> {})
+            return granting(rent, 0, () -> {})
                     .madeIf(rent.ceiling() == change.ceiling()
                             && debts.accessOf(tenant)
                                     .monthly(rent.name(), landlord)
@@ -127,8 +143,12 @@ public record RentRules(DebtBook debts) {
                                     .isPresent());
         }
 
-        /** The tenant's mandate is for the ceiling, so it never shows less than can be collected. */
-        private ChangePlan granting(Rent rent, Runnable besides) {
+        /** The tenant's mandate is for at least the ceiling, so it never shows less than can be collected. */
+        private ChangePlan granting(Rent rent, long leastAmount, Runnable besides) {
+            Verdict ofAccount = debts.accessRules().mayExtend(tenant);
+            if (ofAccount != Verdict.DONE && debts.mends().has(Mend.OPERATORS_MANDATE)) {
+                return ChangePlan.refused(ofAccount);
+            }
             Access access = debts.accessOf(tenant);
             Optional<Mandate> replaced = access.mandate(rent.name());
             if (replaced.isPresent() && access.monthly(rent.name(), landlord).isEmpty()) {
@@ -141,7 +161,7 @@ public record RentRules(DebtBook debts) {
                     access.board().areOfficers() ? access.keys().getFirst() : signer.key(),
                     rent.name(),
                     landlord,
-                    change.ceiling(),
+                    Math.max(leastAmount, change.ceiling()),
                     rent.nextMonth());
             Optional<Mandate> granted = Optional.of(mandate);
             if (!debts.claims()

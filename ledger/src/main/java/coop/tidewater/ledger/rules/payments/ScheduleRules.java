@@ -127,8 +127,9 @@ public final class ScheduleRules {
 
     /** It takes the place of an approval whose key has left. */
     private Verdict approveAsMember(long payer, Access access, Mandate.ForRun approval) {
-        if (records.governance().seatOperatedBy(payer).isPresent()) {
-            return Verdict.KEY_HELD_BY_ROSTER;
+        Verdict ofAccount = accessRules.mayExtend(payer);
+        if (ofAccount != Verdict.DONE) {
+            return ofAccount;
         }
         boolean replaces = access.approvalOf(approval.run()).isPresent();
         if (!replaces && access.mandate(approval.name()).isPresent()) {

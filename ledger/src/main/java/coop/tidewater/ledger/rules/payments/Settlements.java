@@ -50,7 +50,7 @@ public record Settlements(DebtBook debts, RequestBook requests, LostRecords lost
 
     /** @param paid what the payer takes to be paid so far, if it says */
     Settlement ofClaim(long payer, Debt.Claimed debt, OptionalLong paid, long amount) {
-        Book book = debts.between(payer, debt.creditor());
+        Book book = debts.about(payer, debt);
         Claim claim = book.find(debt)
                 .filter(found -> found.consent() != Claim.Consent.DECLINED)
                 .orElse(null);
