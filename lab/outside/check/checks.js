@@ -268,8 +268,13 @@ function enactedChanges(history) {
 
 /** Applies the final order to the model. Yields each action once it is applied, with the keys that its account had before. */
 function* replay(history, model) {
+  const stalls = [...history.stalls];
   for (const placed of history.isWhole ? history.order : []) {
-    model.passStalls(history.stalledAt(placed.block.height));
+    while (stalls[0]?.height <= placed.block.height) {
+      const { height, version, since } = stalls.shift();
+      if (version >= 5) model.carryMotionsThatStopRents(since, placed.block);
+      model.passStalls(history.stalledAt(height));
+    }
     const keys = model.accessOf(placed.action.signer, placed.block.time)?.keys;
     model.account(placed.action.signer).used.add(placed.action.number);
     yield { placed, keys, wrongOutcome: model.apply(placed.action, placed, placed.block) };

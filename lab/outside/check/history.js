@@ -24,7 +24,7 @@ export class History {
     // A ruling takes a block's last position.
     for (const { rulingId: id, position } of this.chain) if (id) this.placeOf.set(id, { id, position, verdict: 0, created: 0 });
     this.stalls = this.chain.slice(1)
-      .map(({ height, time, version }, index) => ({ height, version, millis: time - this.chain[index].time }))
+      .map(({ height, time, version }, index) => ({ height, version, since: this.chain[index].time, millis: time - this.chain[index].time }))
       .filter(({ version, millis }) => version >= 4 && millis > LONGEST_GAP_MILLIS);
     this.position = this.chain.at(-1)?.position ?? 0;
     this.height = this.chain.at(-1)?.height ?? 0;
