@@ -7,6 +7,7 @@ import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.claim.RentChange;
 import java.io.IOException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.YearMonth;
@@ -75,6 +76,13 @@ class RentCommandsTest {
             assertThat(network.succeeds("rent change alice 40 --as bob" + from)).doesNotContain("claim forgive");
             assertThat(network.succeeds("rent end alice " + first.atDay(10) + " --as bob"))
                     .contains("for " + first + ": 40 credits left", "claim forgive");
+
+            network.succeeds("member export alice @alice.zip");
+            try (var zip = FileSystems.newFileSystem(network.folder.resolve("alice.zip"))) {
+                assertThat(zip.getPath("claims.csv"))
+                        .content()
+                        .contains("consent,month", "accepted," + first, "accepted," + first.plusMonths(1));
+            }
         }
     }
 

@@ -18,7 +18,9 @@ import coop.tidewater.protocol.claim.Rent;
 import coop.tidewater.protocol.claim.RentChange;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
+import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.quota.Budget;
+import coop.tidewater.protocol.quota.Quota;
 import coop.tidewater.protocol.state.Change;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.Collection;
@@ -214,6 +216,18 @@ class MendsTest extends BugsOfVersion4 {
         agree(TENANT, LANDLORD, rentFrom("03-01", 20));
 
         assertThat(collect(30, JANUARY)).isEqualTo(Verdict.NO_MANDATE);
+    }
+
+    @Test
+    void aCoopThatJoinsUnderAnUnusedIdHasTheBaseBudget() {
+        int unused = Town.COOP - 2;
+        town.vote(ledger, new Change.ScaleBudgets(Quota.MEMORY, 10));
+
+        assertThat(town.vote(ledger, new Change.Admit(Town.candidate(unused, "node"))))
+                .isEqualTo(DONE);
+
+        assertThat(Town.read(ledger, new Query.OfCoop(unused)).orElseThrow().budget())
+                .isEqualTo(Budget.BASE);
     }
 
     private Collection<Rent> rents() {

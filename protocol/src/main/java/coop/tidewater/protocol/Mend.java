@@ -24,7 +24,10 @@ public enum Mend {
     OPERATORS_MANDATE(Version.FIFTH),
 
     /** v5-user-1: accepting a cheaper rent lowered the mandate at once, so the dearer months before it could not be collected. */
-    CHEAPER_RENT_LOWERS_MANDATE(Version.FIFTH);
+    CHEAPER_RENT_LOWERS_MANDATE(Version.FIFTH),
+
+    /** v5-operate-5: a co-op that joined under an unused id below the highest got the base budget as earlier votes had scaled it. */
+    BUDGET_OF_AN_UNUSED_ID(Version.FIFTH);
 
     private final int since;
 

@@ -78,7 +78,7 @@ public final class MemberCommands {
                     .say(AccountName.of(number) + " is a " + (card.steward() ? "steward" : "member") + " of co-op "
                             + card.coop() + " (proved at " + session.asOf() + ").");
             try {
-                AccessWords.linesOf(session.access(number), session.unit())
+                AccessWords.linesOf(session.access(number), session)
                         .forEach(line -> online.home().say("  " + line));
             } catch (CompletionException noGuardian) {
                 card.accessAt(session.lastReadMillis())
@@ -99,7 +99,7 @@ public final class MemberCommands {
             home.say(AccountName.of(number) + " has " + session.unit().format(found.balance()) + " (proved at "
                     + session.asOf() + ").");
             home.say("  " + (found.steward() ? "steward" : "member") + " of co-op " + found.coop());
-            AccessWords.linesOf(found.accessAt(session.client().clock().newestBlockMillis()), session.unit())
+            AccessWords.linesOf(found.accessAt(session.client().clock().newestBlockMillis()), session)
                     .forEach(line -> home.say("  " + line));
             if (found.creditLine().isPresent()) {
                 home.say("  has a credit limit of " + session.unit().format(found.creditLimit()));

@@ -60,7 +60,7 @@ final class Voting {
             }
         } else if (acting.perform(vote::apply).isPresent()) {
             try (Session session = acting.open()) {
-                AccessWords.linesOf(session.access(ward()), session.unit())
+                AccessWords.linesOf(session.access(ward()), session)
                         .forEach(line -> acting.home().say("  " + line));
             } catch (CompletionException e) {
                 acting.home()

@@ -137,7 +137,7 @@ record Agenda(Session session, CouncilState council) {
     }
 
     private String inheriting(int id) {
-        return session.read(new Query.OfCoop(id)).value().isPresent()
+        return session.read(new Query.OfCoop(id)).value().filter(Coop::exists).isPresent()
                 ? " CO-OP " + names().of(id)
                         + " EXISTS ALREADY: its members and its budget would be this operator's co-op's."
                 : "";

@@ -141,7 +141,10 @@ interface Draft {
 
         @Override
         public Change change(Session session, Acting acting, List<Change> earlier) {
-            Optional<Budget> budget = session.read(new Query.OfCoop(id)).value().map(Coop::budget);
+            Optional<Budget> budget = session.read(new Query.OfCoop(id))
+                    .value()
+                    .filter(Coop::exists)
+                    .map(Coop::budget);
             for (Change change : earlier) {
                 budget = switch (change) {
                     case Change.Admit(Candidate candidate)

@@ -1,5 +1,6 @@
 package coop.tidewater.cli.operator;
 
+import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.SeatNames;
 import coop.tidewater.cli.user.Session;
@@ -49,6 +50,9 @@ record QuotaReport(Session session, Home home, SeatNames names) {
 
     List<String> ofCoop(int id) {
         Coop coop = session.find(new Query.OfCoop(id), "co-op " + id);
+        if (!coop.exists()) {
+            throw new CommandException("co-op " + id + " has no account, as of " + session.asOf());
+        }
         tell(Map.of(id, coop));
         return List.of(
                 "Co-op " + names.withContact(id) + " has " + Words.of(coop.budget()) + " (proved at " + session.asOf()

@@ -6,6 +6,7 @@ import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Due;
 import coop.tidewater.client.outbox.WholeFile;
 import coop.tidewater.protocol.Unit;
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -51,7 +52,8 @@ public final class ClaimSheet {
                 "paid",
                 "forgiven",
                 "left",
-                "consent");
+                "consent",
+                "month");
         for (Due due : dues) {
             Claim claim = due.claim();
             StatementFormat.writeRow(
@@ -67,7 +69,8 @@ public final class ClaimSheet {
                     unit.plain(claim.paid()),
                     unit.plain(claim.forgiven()),
                     unit.plain(claim.left()),
-                    Words.of(claim.consent()));
+                    Words.of(claim.consent()),
+                    due.key().isOfRent() ? Months.named(due.key().month()).toString() : "");
         }
         csv.flush();
     }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Says in plain words who may act for an account, and what they have voted for. */
@@ -28,8 +29,23 @@ public final class AccessWords {
 
     private AccessWords() {}
 
-    /** A line for each key, trustee, vote and mandate. */
+    /** A line for each key, trustee, vote and mandate. It reads the card of each trustee who has voted. */
+    public static List<String> linesOf(Access access, Session session) {
+        return linesOf(
+                access,
+                session.unit(),
+                caster -> session.card(caster.account())
+                        .accessAt(session.lastReadMillis())
+                        .keys()
+                        .contains(caster.key()));
+    }
+
+    /** The same as it is on record. */
     public static List<String> linesOf(Access access, Unit unit) {
+        return linesOf(access, unit, _ -> true);
+    }
+
+    private static List<String> linesOf(Access access, Unit unit, Predicate<Board.Trustee> holdsKey) {
         if (access.isOffered()) {
             return List.of("waits for its member, whose invitation lapses at "
                     + Words.time(access.pending().orElseThrow().dueMillis()));
@@ -51,7 +67,12 @@ public final class AccessWords {
             warningAbout(access.board()).ifPresent(lines::add);
         }
         access.mandates().forEach(mandate -> lines.add(standingOf(mandate, access, unit)));
-        access.votes().forEach(vote -> lines.add(voter(access, vote.voter()) + " votes to " + of(vote.motion(), unit)));
+        access.votes()
+                .forEach(vote -> lines.add(voter(access, vote.voter())
+                        + (!access.isTrustee(vote.voter()) || holdsKey.test(access.casterOf(vote))
+                                ? " votes to "
+                                : " has lost the key with which they voted, and must vote again, to ")
+                        + of(vote.motion(), unit)));
         access.pending()
                 .ifPresent(pending -> lines.add("at " + Words.time(pending.dueMillis()) + " it will "
                         + of(access.pendingMotion().orElseThrow(), unit) + ", unless the votes change"));

@@ -5,6 +5,7 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.access.Sanctions;
 import coop.tidewater.ledger.rules.payments.CreditRules;
 import coop.tidewater.ledger.rules.quotas.Meter;
+import coop.tidewater.protocol.Mend;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
@@ -267,6 +268,10 @@ public final class Council {
 
     private void seat(Seat seat) {
         changeMending(seat.id(), Mending::withoutReprieve);
+        if (epochRoster.mends().has(Mend.BUDGET_OF_AN_UNUSED_ID)
+                && records.coops().get(seat.id()).filter(coop -> !coop.exists()).isPresent()) {
+            meter.setBudget(seat.id(), Budget.BASE);
+        }
         if (!keepsItsAccount(seat)) {
             forgetOperator(seat.id());
             setCard(SeatCard.blank(seat.id()));
