@@ -10,3 +10,6 @@ The event now has the feed's position and not the read's, so a rescue no longer 
 **Left.** An account's own mirror has a filtered feed, which lacks other people's votes on it. A guardian's vote that is made and withdrawn while it is down is not told. No key changes by that.
 
 **Test.** `MirrorNoticesTest.warnsOfAKeyThatCameAndLeftWhileItWasDown` fails without the fix. The tester's script passes.
+
+**Since (n-79).** What is left still stands, and `MirrorNoticesTest.anAccountsMirrorWarnsOfAGuardiansVote…` is expected to fail. The vote is on no line of the ward's, so nothing proves a feed of such votes complete, and today's
+libraries refuse an entry that their filter does not admit. A fix needs a line for the ward, which changes what every node computes. It was not tried.

@@ -47,6 +47,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Webhooks and Web Push. Every address here is a mock's, on loopback. */
@@ -188,6 +189,27 @@ class MirrorNoticesTest {
             assertThat(tables.rows("select * from subscriptions"))
                     .as("with no change of keys")
                     .isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bug-door-1-a-killed-mirror-lost-warnings: an account's feed lacks others' votes on it",
+            withExceptions = AssertionError.class)
+    void anAccountsMirrorWarnsOfAGuardiansVoteThatCameAndWentWhileItWasDown(@TempDir Path folder) throws Exception {
+        try (var _ = start(folder);
+                var hook = new Mock()) {
+            String once = "mirror --account bob --as bob --once --webhook " + hook.origin;
+            network.succeeds("access guardians alice carol --quorum 2 --as bob");
+            network.succeeds(once);
+            network.succeeds("key new thief");
+            network.succeeds("access recover thief --for bob --as carol");
+            network.succeeds("access withdraw --for bob --as carol");
+            network.succeeds("pay bob 1 --as alice");
+
+            network.succeeds(once);
+
+            assertThat(hook.calls).map(Called::text).anyMatch(text -> text.contains("\"access\""));
         }
     }
 

@@ -2,6 +2,7 @@ package coop.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
@@ -18,10 +19,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows that are hard to store or to keep right. Alice, Bob, Carol and the steward are the accounts 0 to 3. */
 @Timeout(300)
 class MirrorRowsTest {
+    private static final long AFTER_RESCUES = 9_123_456_789_012_345L;
+
     @Test
     void namesThatDifferOnlyInWhatCannotBeStoredAreTwoRows(@TempDir Path folder) throws IOException {
         var tables = new MirroredTables(folder.resolve("books.db").toString());
@@ -137,6 +141,7 @@ class MirrorRowsTest {
             run(tables, "alter table escrows rename to older_escrows");
             run(tables, "alter index escrows_pkey rename to older_escrows_pkey");
             run(tables, "create view for_the_board as select * from trial_balance");
+            run(tables, "create view reminders as select debtor from arrears");
             run(tables, "create role accountant");
             run(tables, "grant select on trial_balance to accountant");
 
@@ -146,7 +151,42 @@ class MirrorRowsTest {
                     .containsExactly("0");
             assertThat(tables.rows("select has_table_privilege('accountant', 'trial_balance', 'select')"))
                     .containsExactly("t");
+            namesAccountsInArrears(tables);
         }
+    }
+
+    @Test
+    void arrearsHaveAccountsAsText(@TempDir Path folder) {
+        namesAccountsInArrears(emptyTablesIn(folder));
+    }
+
+    private static void namesAccountsInArrears(MirroredTables tables) {
+        run(tables, "update mirror set today = '2030-01-01'");
+        run(tables, "insert into claims values (30, %d, 'invoice', 'Eggs', null, 2, 0, 0, 2, 'accepted', '2020-01-01')"
+                .formatted(AFTER_RESCUES));
+        assertThat(tables.rows("select creditor_name, debtor_name from arrears"))
+                .containsExactly("30-08 " + AccountName.of(AFTER_RESCUES));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "v5-n-102-long-numbers-in-the-tables: the tables have accounts only as numbers",
+            withExceptions = AssertionError.class)
+    void andSoDoLines(@TempDir Path folder) {
+        MirroredTables tables = emptyTablesIn(folder);
+        run(tables, "insert into lines values (1, 0, '2020-01-01', null, 'done', 'received', %d, 2, 2, '')"
+                .formatted(AFTER_RESCUES));
+        assertThat(tables.rows("select * from lines").getFirst()).contains(AccountName.of(AFTER_RESCUES));
+    }
+
+    private static MirroredTables emptyTablesIn(Path folder) {
+        var tables = new MirroredTables(folder.resolve("books.db").toString());
+        try (var database = new Database(DatabaseAddress.parse(tables.address()))) {
+            database.completeSchema();
+            database.run("insert into mirror values ('', '', '', 0, 0, null, null, '', '', '')");
+            database.commit();
+        }
+        return tables;
     }
 
     private static void run(MirroredTables tables, String sql) {

@@ -113,6 +113,7 @@ public final class Database implements AutoCloseable {
         if (!hasTable("versions")) {
             runScript("version-5.sql");
             replaceView("trial_balance", "trial-balance.sql");
+            replaceView("arrears", "arrears.sql");
         }
         if (!isSqlite) {
             keepNoSamplesOfTexts();

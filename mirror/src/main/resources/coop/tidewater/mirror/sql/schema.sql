@@ -106,11 +106,6 @@ create table posts (
 );
 create index posts_by_space on posts (space, post);
 
-create view arrears as
-select creditor, debtor, kind, name, month, day as due, amount, paid, forgiven, outstanding
-from claims
-where outstanding > 0 and consent = 'accepted' and day < (select today from mirror);
-
 -- The rest is the mirror's own.
 
 -- What is still to be read from the ledger.
