@@ -162,8 +162,10 @@ class MirrorRowsTest {
 
     private static void namesAccountsInArrears(MirroredTables tables) {
         run(tables, "update mirror set today = '2030-01-01'");
-        run(tables, "insert into claims values (30, %d, 'invoice', 'Eggs', null, 2, 0, 0, 2, 'accepted', '2020-01-01')"
-                .formatted(AFTER_RESCUES));
+        run(
+                tables,
+                "insert into claims values (30, %d, 'invoice', 'Eggs', null, 2, 0, 0, 2, 'accepted', '2020-01-01')"
+                        .formatted(AFTER_RESCUES));
         assertThat(tables.rows("select creditor_name, debtor_name from arrears"))
                 .containsExactly("30-08 " + AccountName.of(AFTER_RESCUES));
     }
@@ -174,8 +176,10 @@ class MirrorRowsTest {
             withExceptions = AssertionError.class)
     void andSoDoLines(@TempDir Path folder) {
         MirroredTables tables = emptyTablesIn(folder);
-        run(tables, "insert into lines values (1, 0, '2020-01-01', null, 'done', 'received', %d, 2, 2, '')"
-                .formatted(AFTER_RESCUES));
+        run(
+                tables,
+                "insert into lines values (1, 0, '2020-01-01', null, 'done', 'received', %d, 2, 2, '')"
+                        .formatted(AFTER_RESCUES));
         assertThat(tables.rows("select * from lines").getFirst()).contains(AccountName.of(AFTER_RESCUES));
     }
 
