@@ -10,13 +10,13 @@ import java.util.function.ToDoubleFunction;
 /** Runs jobs from one queue, the longest first, and as many at once as the machine holds. Journal v4-ci has the reasons. */
 final class Scheduler {
     /** Jobs that run against the clock get the first call on the cores, and so must never want them all. */
-    private static final double REAL_TIME_CORES = 0.95 * Machine.CORES;
+    private static final double REAL_TIME_SHARE = 0.95;
 
     /** Nodes work in bursts, so each such job counts for this much more than its mean. */
     private static final double BURST_CORES = 0.5;
 
     /** Slightly more than there are, so that computing fills the moments in which nodes wait. */
-    private static final double ALL_CORES = 1.2 * Machine.CORES;
+    private static final double WHOLE_SHARE = 1.2;
 
     private static final double GIGABYTES = 0.9 * Machine.GIGABYTES;
 
@@ -38,6 +38,7 @@ final class Scheduler {
         Runtime.getRuntime()
                 .addShutdownHook(
                         new Thread(() -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroy)));
+        Host.watch();
         return new Scheduler(jobs).runAll();
     }
 
@@ -88,10 +89,10 @@ final class Scheduler {
             return false;
         }
         return switch (job.kind()) {
-            case COMPUTING -> inUse(other -> other.cost().cores()) < ALL_CORES;
+            case COMPUTING -> inUse(other -> other.cost().cores()) < WHOLE_SHARE * Host.cores();
             case REAL_TIME ->
                 inUse(Scheduler::realTimeCores) == 0
-                        || inUse(Scheduler::realTimeCores) + realTimeCores(job) <= REAL_TIME_CORES;
+                        || inUse(Scheduler::realTimeCores) + realTimeCores(job) <= REAL_TIME_SHARE * Host.cores();
             case ISOLATED -> Machine.CAN_SET_CORES_ASIDE;
         };
     }
