@@ -19,7 +19,7 @@ their rounds are small.
 **Old libraries.** Both go on when they meet a later version, and only keep a word of advice. But an unknown verdict, motion or field is malformed to them,
 and one such entry would stop every old mirror and archive at that block. So version 5 adds no encoding at all. Its one new verdict is
 [written as an old one](v5-a-rule-that-throws.md), and [the mend of stalls](../bugs/v5-rules-2-an-outage-moved-a-past-recovery.md) keeps no list of them.
-An archive now logs that advice once.
+An archive or a mirror now logs that advice once.
 
 **The upgrade converts nothing.** Its first block takes no position of its own. A wrong record of a rent cannot be found without opening a tree for each
 account, which the upgrade must not do. So each is repaired when a rule next touches it.

@@ -74,6 +74,7 @@ class LongLivesTest {
                         .as("after block %d, which has no position", height)
                         .isEqualTo(before);
             }
+            life.town.checkThatNoRuleThrew(ledger);
             Block block = ledger.blocks(height, 1, Long.MAX_VALUE).getFirst();
             BlockBody.of(block)
                     .entries()

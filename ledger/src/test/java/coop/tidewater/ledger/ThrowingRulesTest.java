@@ -30,7 +30,10 @@ class ThrowingRulesTest {
     private Town town = townIn(Version.FIFTH);
 
     private static Town townIn(int version) {
-        return Town.inVersion(version, (number, member) -> number == BROKEN ? member.withWards(List.of(999L)) : member);
+        Town broken = Town.inVersion(
+                version, (number, member) -> number == BROKEN ? member.withWards(List.of(999L)) : member);
+        broken.mayRulesThrow = true;
+        return broken;
     }
 
     @Test

@@ -90,6 +90,7 @@ final class Town {
 
     final MemoryStore founded = new MemoryStore();
     final Genesis genesis;
+    boolean mayRulesThrow;
     private final Map<Long, Long> nextNumbers = new HashMap<>();
     private long timeMillis = FOUNDED_MILLIS;
 
@@ -354,8 +355,17 @@ final class Town {
                     .orElseThrow()
                     .finish();
         }
-        return ledger.apply(last.nextEpoch(), last.nextRound(), timeMillis, events)
+        Applied applied = ledger.apply(last.nextEpoch(), last.nextRound(), timeMillis, events)
                 .orElseThrow();
+        checkThatNoRuleThrew(ledger);
+        return applied;
+    }
+
+    /** The ledger goes on after that, but a test must not. */
+    void checkThatNoRuleThrew(Ledger ledger) {
+        if (!mayRulesThrow && ledger.failedActions() > 0) {
+            throw new AssertionError("a rule has thrown the exception that is logged");
+        }
     }
 
     Applied applyUnchecked(Ledger ledger, List<Action> actions) {

@@ -2,6 +2,7 @@ package coop.tidewater.mirror;
 
 import coop.tidewater.client.FeedCursor;
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.verify.UpgradeNotice;
 import coop.tidewater.mirror.notify.Notifier;
 import coop.tidewater.mirror.sql.Database;
 import coop.tidewater.mirror.sql.DatabaseAddress;
@@ -41,6 +42,7 @@ public final class Mirror {
     private final Setup setup;
     private final String writer = UUID.randomUUID().toString();
     private final List<String> absentWebhooks;
+    private final UpgradeNotice upgradeNotice = new UpgradeNotice();
     private boolean hasFailed;
 
     public Mirror(Setup setup) {
@@ -101,6 +103,7 @@ public final class Mirror {
                     rows.sweepAll();
                 }
                 while (!rows.isDone(goal)) {
+                    upgradeNotice.giveIfDue(setup.client.verifier());
                     long startNanos = System.nanoTime();
                     if (!rows.step(goal)) {
                         return OptionalLong.empty();

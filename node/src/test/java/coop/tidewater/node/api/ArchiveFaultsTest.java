@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.verify.UpgradeNotice;
 import coop.tidewater.ledger.Audit;
 import coop.tidewater.ledger.archive.ArchivedPosts;
 import coop.tidewater.ledger.archive.Segment;
@@ -56,7 +57,7 @@ class ArchiveFaultsTest extends WithAnArchive {
         node.endEpochBy(new Change.Upgrade(Version.newest() + 1, 0));
         passTo(Segment.BLOCKS);
         var said = new ArrayList<String>();
-        Logger log = Logger.getLogger(Archiver.class.getName());
+        Logger log = Logger.getLogger(UpgradeNotice.class.getName());
         log.setFilter(record -> said.add(record.getMessage()));
         try {
             archiver.catchUp();

@@ -442,6 +442,8 @@ final class ScriptedNode implements Host, AutoCloseable {
         api.close();
         otherDoors.forEach(ApiServer::close);
         pool.close();
+        long failedActions = ledger.failedActions();
         ledger.close();
+        assertThat(failedActions).as("actions whose rules threw").isZero();
     }
 }

@@ -162,7 +162,8 @@ public record Outcome(Verdict verdict, OptionalLong created, SortedMap<Integer, 
         }
         Verdict verdict = Verdict.ofCode(code);
         long created = in.varint();
-        if (verdict == Verdict.OVER_BUDGET && created == FAILED_RULE) {
+        if (verdict == Verdict.OVER_BUDGET && created != 0) {
+            require(created == FAILED_RULE, "that refusal names nothing");
             return of(Verdict.RULE_FAILED);
         }
         return new Outcome(verdict, created == 0 ? OptionalLong.empty() : OptionalLong.of(created - 1));
@@ -184,6 +185,9 @@ public record Outcome(Verdict verdict, OptionalLong created, SortedMap<Integer, 
             }
             return;
         }
+        require(
+                created.isEmpty() || (verdict != Verdict.RULE_FAILED && verdict != Verdict.OVER_BUDGET),
+                "that refusal names nothing");
         if (verdict == Verdict.RULE_FAILED) {
             out.octet(Verdict.OVER_BUDGET.code()).varint(FAILED_RULE);
             return;

@@ -265,6 +265,9 @@ public final class RealLedger implements NodeLedger {
     @Override
     public void certify(CertifiedHeader block) {
         ledger.certify(block);
+        if (ledger.failedActions() > 0) {
+            throw new AssertionError("a rule has thrown the exception that is logged");
+        }
     }
 
     @Override

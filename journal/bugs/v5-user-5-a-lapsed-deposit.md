@@ -1,0 +1,9 @@
+# user-5: A landlord's mirror did not return a lapsed deposit
+
+**Found by** a model that ran a housing co-op's quarter by the guides.
+
+**How it showed.** A deposit was held through 20 February. On 1 March the landlord's mirror, with `--send-as`, listed it and did not return it, though its guide said that it returns held credits that have lapsed.
+
+**Cause.** A mirror returns only what a mirrored account has paid in. That is on purpose: anybody can name an account as the recipient of 64 held rows, and could so spend its quota.
+
+**What was changed** is the guide's sentence, and no behaviour. Returning those of accepted tenants was considered, but a deposit mostly lapses after its tenant has left. Anybody can return it with `schedule send`.
