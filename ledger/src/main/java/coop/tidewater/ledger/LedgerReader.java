@@ -148,7 +148,7 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
     public Optional<Runnable> prefetchOf(CheckedEvent event) {
         return Optional.ofNullable(holder.loaded())
                 .flatMap(held -> RoundActions.prefetchOf(
-                        event, held.state(), held.chain().committee().histories()));
+                        event, held.state(), held.chain().committee()));
     }
 
     /** As certified. It waits for the disk only if the member has more roles than a record holds. */

@@ -7,8 +7,12 @@ import coop.tidewater.ledger.execution.CheckedEvent;
 import coop.tidewater.ledger.execution.RoundActions;
 import coop.tidewater.ledger.execution.RoundTouches;
 import coop.tidewater.ledger.rules.LedgerRules;
+import coop.tidewater.ledger.rules.Places.Many;
+import coop.tidewater.ledger.rules.Places.Touch;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
+import coop.tidewater.protocol.Mends;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -17,11 +21,16 @@ import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.PaymentRun;
+import coop.tidewater.protocol.action.RunId;
 import coop.tidewater.protocol.action.Standing;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.schedule.Schedule;
+import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.RunRecord;
+import coop.tidewater.protocol.tree.Sorts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,6 +38,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -39,6 +49,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class TouchRationTest {
     private static final int FLOOD = 3_000;
     private static final int HONEST_NODE = 3;
+    private static final Mends MENDS = new Mends(Version.newest());
 
     private final Town town = new Town();
     private final Ledger ledger = town.open();
@@ -68,18 +79,16 @@ class TouchRationTest {
 
     @Test
     void aBatchThatNeedsMoreThanANodesPartHasItsTurnAndARecoveryNeverWaits() {
-        List<Touches.Touch> one = new Touches(_ -> Optional.empty(), _ -> Optional.empty(), 0)
-                .of(requests(5, 1).getFirst())
-                .subList(0, 1);
+        Touch one = Touches.at(Sorts.RUNS, 5, RunRecord.Key.of("wages"));
         Action other = requests(5, 1).getFirst();
         var claims = new ArrayList<>(List.of(
-                new TouchRation.Claim(0, 100, 0, other, Collections.nCopies(257, one.getFirst())),
+                new TouchRation.Claim(0, 100, 0, other, Many.copiesOf(one, 257)),
                 new TouchRation.Claim(
                         1,
                         100,
                         0,
                         town.action(4, new Operation.Recover(4, NewKey.forRotation(Town.key("new"), 4))),
-                        Collections.nCopies(30, one.getFirst()))));
+                        Many.copiesOf(one, 30))));
         IntStream.range(2, FLOOD).forEach(place -> claims.add(new TouchRation.Claim(place, place % 99, 1, other, one)));
 
         List<BitSet> blocks = LongStream.range(0, 100)
@@ -110,7 +119,8 @@ class TouchRationTest {
                     return Optional.empty();
                 },
                 _ -> Optional.empty(),
-                0);
+                0,
+                MENDS);
 
         BitSet neverTried = RoundTouches.of(events, touches, 0, 0).deferred();
         assertThat(reads).hasValueLessThan(2 * TouchRation.LEAST_PER_BLOCK);
@@ -119,6 +129,41 @@ class TouchRationTest {
                 .forEach(height -> neverTried.and(
                         RoundTouches.of(events, touches, height, 0).deferred()));
         assertThat(neverTried.stream()).isEmpty();
+    }
+
+    @Test
+    void rowsWithoutAReferenceCountIfTheyMayPayARentAndNoRecipientIsLookedUpForABatchThatMustWait() {
+        town.perform(ledger, 5, new Operation.PayRequest(1, 1, "No. 1", town.nowMillis() / 1000));
+        Account creditor = ledger.account(5).orElseThrow().asCreditor();
+        var reads = new AtomicInteger();
+        var touches = new Touches(
+                number -> {
+                    reads.incrementAndGet();
+                    return number == 5 || number == 6 ? Optional.of(creditor) : ledger.account(number);
+                },
+                ledger::space,
+                town.nowMillis(),
+                MENDS);
+        LongFunction<Action> wagesOf = payee -> town.action(
+                5, new PaymentRun("r", Collections.nCopies(256, new Operation.Transfer(payee, 1))).batch(0));
+
+        assertThat(touches.of(wagesOf.apply(6)).count())
+                .isEqualTo(256 + touches.of(wagesOf.apply(7)).count());
+
+        var _ = RoundTouches.of(List.of(event(0, Collections.nCopies(FLOOD, wagesOf.apply(7)))), touches, 1, 0);
+        assertThat(reads).hasValueLessThan(FLOOD * 256 / 5);
+    }
+
+    @Test
+    void cancellationsOfALongScheduleThatIsNotThereTakeTheirPositionsAndSoCountAgainstTheirQuota() {
+        town.perform(ledger, 5, new Operation.PayRequest(1, 1, "No. 1", town.nowMillis() / 1000));
+        var cancel = new Operation.CancelSchedule(
+                5, new Schedule(5, new RunId("x", Schedule.MAX_ROWS, Hash.ZERO), 0, 0, 0, List.of()));
+        List<Action> flood =
+                Stream.generate(() -> town.action(5, cancel)).limit(200).toList();
+
+        assertThat(town.apply(ledger, List.of(event(0, flood))).header().actionCount())
+                .isEqualTo(flood.size());
     }
 
     @Test
@@ -144,20 +189,22 @@ class TouchRationTest {
                 Operation.Publish.unsalted(Town.COMMONS, new byte[1]),
                 new Operation.Vote(3, Motion.HALT))) {
             Action action = town.unsigned(3, tablet.publicKey(), town.nextNumber(3), Action.NO_EXPIRY, ordinary);
-            assertThat(new Touches(state.accounts()::get, state.spaces()::get, town.nowMillis()).of(action))
-                    .isEmpty();
+            assertThat(new Touches(state.accounts()::get, state.spaces()::get, town.nowMillis(), MENDS)
+                            .of(action)
+                            .count())
+                    .isZero();
             assertThat(rules.apply(action).map(Outcome::verdict)).contains(Verdict.DONE);
         }
     }
 
     @Test
     void aRemovalThatKeepsBansTouchesWhatAnyOtherDoes() {
-        var touches = new Touches(_ -> Optional.empty(), _ -> Optional.empty(), 0);
+        var touches = new Touches(_ -> Optional.empty(), _ -> Optional.empty(), 0, MENDS);
 
         assertThat(Stream.of(false, true)
                         .map(keepsBan ->
                                 touches.of(town.action(1, new Operation.Expel(Town.COMMONS, 3, false, keepsBan))))
-                        .map(all -> all.stream()
+                        .map(all -> all.listed()
                                 .map(touch -> Hash.of(touch.key().get()))
                                 .toList())
                         .distinct())
@@ -168,7 +215,7 @@ class TouchRationTest {
     void aReplayHasNoPageFetched() {
         Action paid = town.action(1, new Operation.PayRequest(2, 1, "No. 1", 0));
         town.order(ledger, paid);
-        var touches = new Touches(ledger::account, ledger::space, town.nowMillis());
+        var touches = new Touches(ledger::account, ledger::space, town.nowMillis(), MENDS);
 
         assertThat(RoundTouches.of(List.of(event(0, List.of(paid))), touches, 2, 0)
                         .allowed(RoundActions.worthFetchingFor(ledger::standing)))
@@ -179,7 +226,7 @@ class TouchRationTest {
 
     @Test
     void norHasARivalForANumberOrAnActionByAnothersKey() {
-        var touches = new Touches(ledger::account, ledger::space, town.nowMillis());
+        var touches = new Touches(ledger::account, ledger::space, town.nowMillis(), MENDS);
         List<Action> actions = IntStream.range(0, 20)
                 .mapToObj(each -> town.unsigned(
                         1 + each % 2,
@@ -191,13 +238,13 @@ class TouchRationTest {
 
         assertThat(RoundActions.toPrefetch(event(0, actions), touches, ledger::standing))
                 .isNotEmpty()
-                .hasSameSizeAs(touches.of(actions.getFirst()));
+                .hasSize(touches.of(actions.getFirst()).count());
     }
 
     @Test
     @ExpectedToFail(value = "bug-k-88: each event is fetched for by itself", withExceptions = AssertionError.class)
     void norARivalInAnotherEvent() {
-        var touches = new Touches(ledger::account, ledger::space, town.nowMillis());
+        var touches = new Touches(ledger::account, ledger::space, town.nowMillis(), MENDS);
         List<Action> first = requests(5, 1);
         Action rival = town.unsigned(
                 5,

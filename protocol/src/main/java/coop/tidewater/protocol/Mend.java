@@ -5,6 +5,9 @@ package coop.tidewater.protocol;
  * wrong before, and names its entry in journal/bugs. A rule asks its {@link Mends}, and never compares a number.
  */
 public enum Mend {
+    /** v5-halts-4, v5-liars-1: the ration charged rows and a rent's written months less than they read, and a cancellation far more. */
+    UNCHARGED_READS(Version.FIFTH),
+
     /** v5-halts-3: a plain vote for a payout of held credits used up the officers' votes, was called done, and paid nothing. */
     PLAIN_VOTE_ON_HELD_CREDITS(Version.FIFTH),
 

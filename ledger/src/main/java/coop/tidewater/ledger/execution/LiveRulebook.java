@@ -65,7 +65,7 @@ final class LiveRulebook implements Rulebook {
 
     @Override
     public RoundTouches ration(List<CheckedEvent> events, long judgeMillis, Records records, BlockContext block) {
-        var touches = new Touches(records.accounts()::get, records.spaces()::get, block.timeMillis());
+        var touches = new Touches(records.accounts()::get, records.spaces()::get, block.timeMillis(), block.mends());
         return RoundTouches.of(
                 events,
                 touches,

@@ -1,13 +1,15 @@
 package coop.tidewater.ledger.execution;
 
 import coop.tidewater.ledger.rules.BlockContext;
+import coop.tidewater.ledger.rules.Places;
+import coop.tidewater.ledger.rules.Places.Touch;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
 import coop.tidewater.ledger.state.State;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Standing;
-import coop.tidewater.protocol.roster.Histories;
+import coop.tidewater.protocol.roster.Committee;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,7 +33,7 @@ public record RoundActions(List<Action> all, BitSet deferred) {
         events.forEach(event -> actions.addAll(event.actions()));
         state.waves().prefetchAccounts(signersInSpaces(actions));
         RoundTouches rationed = Rulebook.of(block.committee().roster()).ration(events, judgeMillis, state, block);
-        List<Touches.Touch> allowed = state.pages().areAllInMemory()
+        List<Touch> allowed = state.pages().areAllInMemory()
                 ? List.of()
                 : rationed.allowed(worthFetchingFor(
                         action -> state.standing(action, block.committee().histories())));
@@ -71,32 +73,32 @@ public record RoundActions(List<Action> all, BitSet deferred) {
     }
 
     /** Any thread may call it. */
-    public static Optional<Runnable> prefetchOf(CheckedEvent event, State state, Histories histories) {
+    public static Optional<Runnable> prefetchOf(CheckedEvent event, State state, Committee committee) {
         if (state.pages().areAllInMemory()) {
             return Optional.empty();
         }
         var touches = new Touches(
                 state::certifiedAccount,
                 state::certifiedSpace,
-                state.anchor().header().timeMillis());
-        Collection<List<Touches.Touch>> wanted =
-                byOwner(toPrefetch(event, touches, action -> state.standing(action, histories)).stream());
+                state.anchor().header().timeMillis(),
+                committee.roster().mends());
+        Collection<List<Touch>> wanted =
+                byOwner(toPrefetch(event, touches, action -> state.standing(action, committee.histories())).stream());
         return wanted.isEmpty() ? Optional.empty() : Optional.of(() -> wanted.forEach(state.certifiedTrees()::fetch));
     }
 
     /** It stops at a quarter of a block's ration, since nothing has rationed a liar's event yet. */
-    public static List<Touches.Touch> toPrefetch(
-            CheckedEvent event, Touches touches, Function<Action, Standing> standings) {
+    public static List<Touch> toPrefetch(CheckedEvent event, Touches touches, Function<Action, Standing> standings) {
         Predicate<Action> isWanted = worthFetchingFor(standings);
-        var wanted = new ArrayList<Touches.Touch>();
+        var wanted = new ArrayList<Touch>();
         int left = TouchRation.LEAST_PER_BLOCK / 4;
         for (var actions = event.actions().iterator(); left > 0 && actions.hasNext(); ) {
             Action action = actions.next();
-            List<Touches.Touch> own = touches.of(action);
-            if (!own.isEmpty() && isWanted.test(action)) {
-                wanted.addAll(own.subList(0, Math.min(left, own.size())));
+            Places own = touches.of(action);
+            if (own.count() > 0 && isWanted.test(action)) {
+                own.listed().limit(left).forEach(wanted::add);
             }
-            left -= own.size();
+            left -= Math.max(own.count(), touches.toCount(action).count());
         }
         return wanted;
     }
@@ -111,7 +113,7 @@ public record RoundActions(List<Action> all, BitSet deferred) {
                 standings.apply(action) == Standing.OPEN && numbers.add(List.of(action.signer(), action.number()));
     }
 
-    private static Collection<List<Touches.Touch>> byOwner(Stream<Touches.Touch> touches) {
-        return touches.collect(Collectors.groupingBy(Touches.Touch::owner)).values();
+    private static Collection<List<Touch>> byOwner(Stream<Touch> touches) {
+        return touches.collect(Collectors.groupingBy(Touch::owner)).values();
     }
 }

@@ -1,13 +1,11 @@
 package coop.tidewater.ledger.execution;
 
+import coop.tidewater.ledger.rules.Places;
+import coop.tidewater.ledger.rules.Places.Touch;
 import coop.tidewater.ledger.rules.Touches;
-import coop.tidewater.ledger.rules.Touches.Touch;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
 import coop.tidewater.ledger.rules.quotas.TouchRation.Claim;
 import coop.tidewater.protocol.action.Action;
-import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.schedule.ScheduledBatch;
-import coop.tidewater.protocol.state.Account;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -22,35 +20,22 @@ import java.util.function.Predicate;
 public record RoundTouches(List<Claim> claims, BitSet deferred) {
     /** Batches are first rationed among themselves, by their bytes. Or liars could have a million accounts read in a second, for nothing. */
     public static RoundTouches of(List<CheckedEvent> events, Touches touches, long height, long sinceLastBlockMillis) {
-        List<Claim> batches = claimsOf(events, touches, new BitSet(), RoundTouches::leastOfABatch);
+        List<Claim> batches = claimsOf(events, touches, new BitSet(), touches::toCount);
         BitSet deferred = TouchRation.deferred(batches, height, sinceLastBlockMillis);
         List<Claim> claims = claimsOf(events, touches, deferred, touches::of);
         deferred.or(TouchRation.deferred(claims, height, sinceLastBlockMillis));
         return new RoundTouches(claims, deferred);
     }
 
-    private static List<Touch> leastOfABatch(Action action) {
-        return switch (action.operation()) {
-            case Operation.PayBatch batch -> Touches.leastOf(action.signer(), batch);
-            case Operation.SendSchedule(ScheduledBatch part) ->
-                Touches.leastOf(part.schedule().owner(), part.batch());
-            default -> List.of();
-        };
-    }
-
     private static List<Claim> claimsOf(
-            List<CheckedEvent> events, Touches touches, BitSet deferred, Function<Action, List<Touch>> counted) {
+            List<CheckedEvent> events, Touches touches, BitSet deferred, Function<Action, Places> counted) {
         var claims = new ArrayList<Claim>();
         int place = 0;
         for (CheckedEvent event : events) {
             for (Action action : event.actions()) {
-                List<Touch> own = deferred.get(place) ? List.of() : counted.apply(action);
-                if (!own.isEmpty()) {
-                    int coop = touches.accounts()
-                            .apply(action.signer())
-                            .map(Account::coop)
-                            .orElse(-1);
-                    claims.add(new Claim(place, event.creator(), coop, action, own));
+                Places own = deferred.get(place) ? Places.NONE : counted.apply(action);
+                if (own.count() > 0) {
+                    claims.add(new Claim(place, event.creator(), touches.coopOf(action.signer()), action, own));
                 }
                 place++;
             }
@@ -61,7 +46,7 @@ public record RoundTouches(List<Claim> claims, BitSet deferred) {
     public List<Touch> allowed(Predicate<Action> isWanted) {
         return claims.stream()
                 .filter(claim -> !deferred.get(claim.place()) && isWanted.test(claim.action()))
-                .flatMap(claim -> claim.touches().stream())
+                .flatMap(claim -> claim.touches().listed())
                 .toList();
     }
 }

@@ -1,6 +1,6 @@
 package coop.tidewater.ledger.rules;
 
-import coop.tidewater.ledger.rules.Touches.Touch;
+import coop.tidewater.ledger.rules.Places.Many;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.schedule.Escrow;
 import coop.tidewater.protocol.schedule.Schedule;
@@ -12,39 +12,50 @@ import java.util.stream.Stream;
 
 /** The {@link Touches} of schedules and held credits. */
 record ScheduleTouches(Touches others) {
-    Stream<Touch> of(Operation.OfSchedule operation) {
+    Stream<Places> of(Operation.OfSchedule operation) {
         return switch (operation) {
             case Operation.ProposeSchedule(ScheduledBatch part) ->
                 Stream.concat(
                         ofTerms(part.schedule()),
-                        ofRows(part.schedule(), part.batch().index()));
+                        ofPieces(part.schedule(), part.batch().index()));
             case Operation.ApproveSchedule asked -> ofTerms(asked.schedule());
             case Operation.CancelSchedule(long _, Schedule schedule) ->
-                Stream.concat(
-                        ofTerms(schedule),
-                        IntStream.range(0, schedule.run().batches()).boxed().flatMap(batch -> ofRows(schedule, batch)));
+                Stream.concat(ofTerms(schedule), ofStoredRows(schedule));
             case Operation.SendSchedule(ScheduledBatch part) ->
                 Stream.of(
                                 ofTerms(part.schedule()),
-                                ofRows(part.schedule(), part.batch().index()),
+                                ofPieces(part.schedule(), part.batch().index()),
                                 part.schedule().payers().stream().flatMap(payer -> ofShare(part, payer)),
-                                part.escrows().stream().flatMap(this::ofEscrow))
+                                ofEscrows(part.escrows()))
                         .flatMap(some -> some);
-            case Operation.SettleEscrow(long _, Escrow.Payout payout) -> ofEscrow(payout.escrow());
+            case Operation.SettleEscrow(long _, Escrow.Payout payout) -> ofEscrows(List.of(payout.escrow()));
         };
     }
 
-    private Stream<Touch> ofTerms(Schedule schedule) {
-        return schedule.payers().stream()
-                .flatMap(payer -> Stream.concat(
-                        Stream.of(
-                                Touches.from(Sorts.SCHEDULES, payer, schedule::key, 0),
-                                Touches.ofRun(payer, schedule.name())),
-                        others.ofPending(payer)));
+    private Stream<Places> ofTerms(Schedule schedule) {
+        return schedule.payers().stream().mapMulti((payer, add) -> {
+            add.accept(Touches.from(Sorts.SCHEDULES, payer, schedule::key, 0));
+            add.accept(Touches.ofRun(payer, schedule.name()));
+            add.accept(others.dueAt(payer));
+        });
+    }
+
+    /** Their number is the action's own word, though the schedule may not exist. */
+    private Stream<Places> ofStoredRows(Schedule schedule) {
+        int batches = schedule.run().batches();
+        int count = schedule.payers().stream()
+                .mapToInt(payer -> others.pagesFor(batches * ScheduledBatch.MAX_PIECES, payer))
+                .sum();
+        return Stream.of(new Many(
+                count,
+                () -> IntStream.range(0, batches)
+                        .boxed()
+                        .flatMap(batch -> ofPieces(schedule, batch))
+                        .limit(count)));
     }
 
     /** Each piece may have a page to itself. */
-    private static Stream<Touch> ofRows(Schedule schedule, int batch) {
+    private static Stream<Places> ofPieces(Schedule schedule, int batch) {
         return schedule.payers().stream()
                 .flatMap(payer -> IntStream.range(0, ScheduledBatch.MAX_PIECES)
                         .mapToObj(piece -> Touches.from(
@@ -54,7 +65,7 @@ record ScheduleTouches(Touches others) {
                                 0)));
     }
 
-    private Stream<Touch> ofShare(ScheduledBatch part, long payer) {
+    private Stream<Places> ofShare(ScheduledBatch part, long payer) {
         List<Operation.Transfer> rows = IntStream.range(0, part.batch().payments())
                 .filter(place -> part.schedule().leg(place).payer() == payer)
                 .mapToObj(part.batch().rows()::get)
@@ -62,9 +73,12 @@ record ScheduleTouches(Touches others) {
         return others.ofBatch(payer, part.schedule().name(), rows);
     }
 
-    private Stream<Touch> ofEscrow(Escrow escrow) {
-        return escrow.parties().stream()
-                .flatMap(party -> Stream.concat(
-                        Stream.of(Touches.from(Sorts.ESCROWS, party, escrow::key, 0)), others.ofPending(party)));
+    private Stream<Places> ofEscrows(List<Escrow> escrows) {
+        return escrows.stream().mapMulti((escrow, add) -> {
+            for (long party : escrow.parties()) {
+                add.accept(Touches.from(Sorts.ESCROWS, party, escrow::key, 0));
+                add.accept(others.dueAt(party));
+            }
+        });
     }
 }

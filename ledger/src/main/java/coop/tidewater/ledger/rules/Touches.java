@@ -1,10 +1,14 @@
 package coop.tidewater.ledger.rules;
 
+import coop.tidewater.ledger.rules.Places.Many;
+import coop.tidewater.ledger.rules.Places.Touch;
 import coop.tidewater.ledger.rules.payments.ClaimBook;
 import coop.tidewater.ledger.rules.payments.ClaimRules;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
 import coop.tidewater.ledger.rules.spaces.PollTouches;
 import coop.tidewater.ledger.rules.spaces.RecordRules;
+import coop.tidewater.protocol.Mend;
+import coop.tidewater.protocol.Mends;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Board;
 import coop.tidewater.protocol.access.Mandate;
@@ -29,18 +33,18 @@ import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.claim.PaidLink;
 import coop.tidewater.protocol.claim.RentChange;
+import coop.tidewater.protocol.schedule.ScheduledBatch;
 import coop.tidewater.protocol.state.Account;
-import coop.tidewater.protocol.state.Owner;
 import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.state.Roles;
 import coop.tidewater.protocol.state.RunRecord;
 import coop.tidewater.protocol.state.Space;
-import coop.tidewater.protocol.tree.OwnerTree;
 import coop.tidewater.protocol.tree.Sort;
 import coop.tidewater.protocol.tree.Sorts;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -50,29 +54,49 @@ import java.util.stream.Stream;
  * The places in trees that an action may read or write. They follow from its bytes and from records in memory, so they can be counted
  * against the {@link TouchRation} and fetched before it is applied. An ordinary payment or post has none, and nor has a halt.
  */
-public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Optional<Space>> spaces, long timeMillis) {
+public final class Touches {
     /** About so many settled months of one rent. */
     private static final int MONTHS_ON_RECORD = 14;
 
-    /**
-     * @param key is worked out only to fetch it, since counting must cost little
-     * @param following how many of the entries from there on may be read too
-     */
-    public record Touch(Owner owner, Supplier<byte[]> key, int following) {
-        public void fetchFrom(OwnerTree tree) {
-            byte[] first = key.get();
-            tree.fetchToChange(first);
-            if (following == 0) {
-                var _ = tree.get(first);
-            } else {
-                int[] left = {following};
-                tree.scan(first, (_, _) -> left[0]-- > 0);
-            }
-        }
+    /** So the least ration of a block lets it look at the recipients of as many rows as a block may pay. */
+    private static final int ROWS_PER_TOUCH = 64;
+
+    private final LongFunction<Optional<Account>> accounts;
+    private final LongFunction<Optional<Space>> spaces;
+    private final long timeMillis;
+    private final boolean chargesWhatIsRead;
+
+    /** An access may name a thousand places, and any number of actions may name its account. */
+    private final Map<Long, Places> namedByAccess = new HashMap<>();
+
+    /** For one thread, and for as long as those records do not change. */
+    public Touches(
+            LongFunction<Optional<Account>> accounts,
+            LongFunction<Optional<Space>> spaces,
+            long timeMillis,
+            Mends mends) {
+        this.chargesWhatIsRead = mends.has(Mend.UNCHARGED_READS);
+        this.accounts = accounts;
+        this.spaces = spaces;
+        this.timeMillis = timeMillis;
     }
 
-    public List<Touch> of(Action action) {
-        List<Touch> own = ofOperation(action);
+    /** The work that this takes is bounded by the action's bytes, and what it gives takes a few words. */
+    public Places of(Action action) {
+        int count = 0;
+        for (Places some : partsOf(action)) {
+            count += some.count();
+        }
+        return count == 0 ? Places.NONE : new Many(count, () -> partsOf(action).stream());
+    }
+
+    /** -1 if there is no such account. */
+    public int coopOf(long account) {
+        return accounts.apply(account).map(Account::coop).orElse(-1);
+    }
+
+    private List<Places> partsOf(Action action) {
+        List<Places> own = ofOperation(action);
         boolean mayBeFenced = Fence.canStop(action)
                 && accounts.apply(action.signer()).flatMap(Account::tree).isPresent();
         return mayBeFenced ? all(own.stream(), Stream.of(fenceOf(action))) : own;
@@ -82,7 +106,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         return at(Sorts.FENCES, action.signer(), action.key());
     }
 
-    private List<Touch> ofOperation(Action action) {
+    private List<Places> ofOperation(Action action) {
         long signer = action.signer();
         return switch (action.operation()) {
             case Fence _ -> List.of(fenceOf(action));
@@ -136,7 +160,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
             case Operation.AdoptBylaws asked -> all(PollTouches.of(signer, asked), ofPending(asked.treasury()));
             case SealedTransfer sealed -> ofAllClaims(sealed.recipient(), signer);
             case ShareReferences share ->
-                find(share.account()).map(_ -> at(Sorts.SHARED_REFERENCES, share.account(), signer)).stream()
+                find(share.account()).<Places>map(_ -> at(Sorts.SHARED_REFERENCES, share.account(), signer)).stream()
                         .toList();
             case Operation.NameReader named -> List.of(at(Sorts.READERS, signer, named.reader()));
             case Operation.CreateSpace _, Operation.CreateClosedSpace _ -> List.of(moreRoles(signer));
@@ -155,9 +179,9 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         };
     }
 
-    private List<Touch> ofWriting(long signer, WriteRecords asked) {
+    private List<Places> ofWriting(long signer, WriteRecords asked) {
         long space = asked.space();
-        var touches = new ArrayList<>(List.of(at(Sorts.LAST_VERSION, space, true)));
+        var touches = new ArrayList<Places>(List.of(at(Sorts.LAST_VERSION, space, true)));
         asked.writes().forEach(write -> touches.add(at(Sorts.RECORDS, space, write.key())));
         asked.puts().forEach(put -> touches.add(from(Sorts.RECORDS, space, put::folder, RecordRules.SWEPT)));
         if (!rolesOf(signer).settle(space)) {
@@ -166,25 +190,46 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         return touches;
     }
 
-    /** No more than a batch has, going by its bytes alone. To know them all takes a read for each row with a reference. */
-    public static List<Touch> leastOf(long payer, Operation.PayBatch batch) {
-        int count = 1;
+    /** What it takes to count a batch's touches, going by its bytes alone. Any other action has none of these. */
+    public Places toCount(Action action) {
+        return switch (action.operation()) {
+            case Operation.PayBatch batch -> toCount(action.signer(), batch);
+            case Operation.SendSchedule(ScheduledBatch part) ->
+                toCount(part.schedule().owner(), part.batch());
+            default -> Places.NONE;
+        };
+    }
+
+    private Places toCount(long payer, Operation.PayBatch batch) {
+        int count = chargesWhatIsRead ? Math.ceilDiv(batch.rows().size(), ROWS_PER_TOUCH) : 1;
         for (Operation.Transfer row : batch.rows()) {
             count += row.reference().isEmpty() ? 0 : 1;
         }
-        return Collections.nCopies(count, ofRun(payer, batch.run().name()));
+        return Many.copiesOf(ofRun(payer, batch.run().name()), count);
     }
 
-    private Stream<Touch> ofOpening(long signer) {
+    /** Neighbouring places in that account's tree cannot lie on more pages than it has. */
+    int pagesFor(int places, long account) {
+        return chargesWhatIsRead
+                ? Math.min(
+                        places,
+                        accounts.apply(account)
+                                .flatMap(Account::tree)
+                                .map(root -> root.numbers() - root.spares())
+                                .orElse(0))
+                : places;
+    }
+
+    private Stream<Places> ofOpening(long signer) {
         return accounts.apply(signer).stream().map(own -> at(Sorts.ACCOUNTS, own.coop(), Long.MAX_VALUE));
     }
 
-    private Stream<Touch> ofCreditLine(long account) {
+    private Stream<Places> ofCreditLine(long account) {
         return accounts.apply(account).flatMap(Account::creditLine).stream()
                 .map(line -> at(Sorts.CREDIT_LINES, line.steward(), account));
     }
 
-    private List<Touch> ofPaying(long payer, Operation.PayRequest request) {
+    private List<Places> ofPaying(long payer, Operation.PayRequest request) {
         return all(
                 Stream.of(
                         ofTerms(payer, request::request),
@@ -198,7 +243,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         request.transfer()));
     }
 
-    private Stream<Touch> ofDebt(long payer, Debt debt) {
+    private Stream<Places> ofDebt(long payer, Debt debt) {
         var any = new Operation.Transfer(debt.creditor(), 1);
         return switch (debt) {
             case Debt.Request request ->
@@ -215,7 +260,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         };
     }
 
-    private Stream<Touch> ofChecked(long treasury, Operation.PayRequest request) {
+    private Stream<Places> ofChecked(long treasury, Operation.PayRequest request) {
         if (!PaymentName.isChecked(request.reference())) {
             return Stream.empty();
         }
@@ -225,7 +270,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                 .stream();
     }
 
-    private List<Touch> ofDeparture(Depart wanted, Account account) {
+    private List<Places> ofDeparture(Depart wanted, Account account) {
         long number = wanted.account();
         return all(
                 Stream.of(
@@ -235,12 +280,12 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                 Stream.concat(ofCreditLine(number), ofAllNamedBy(number)));
     }
 
-    private Stream<Touch> ofNamed(long debtor, Operation.Transfer payment) {
+    private Stream<Places> ofNamed(long debtor, Operation.Transfer payment) {
         return Stream.concat(
                 ofRents(debtor, List.of(payment)), ofAnyClaim(payment.recipient(), debtor, payment.reference()));
     }
 
-    private Stream<Touch> ofChange(long own, ClaimChange change) {
+    private Stream<Places> ofChange(long own, ClaimChange change) {
         long party = change.party();
         return switch (change.deed()) {
             case BILL ->
@@ -265,7 +310,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         };
     }
 
-    private List<Touch> ofTerms(long landlord, long tenant, String name) {
+    private List<Places> ofTerms(long landlord, long tenant, String name) {
         return find(landlord).isEmpty() || find(tenant).isEmpty()
                 ? List.of()
                 : all(
@@ -277,7 +322,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         Stream.concat(ofMonth(landlord, tenant, name), ofPending(tenant)));
     }
 
-    private List<Touch> ofAllClaims(long creditor, long debtor) {
+    private List<Places> ofAllClaims(long creditor, long debtor) {
         return accounts.apply(creditor).filter(Account::isCreditor).isEmpty()
                 ? List.of()
                 : List.of(
@@ -287,20 +332,20 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                         from(Sorts.PAID, debtor, () -> ClaimKey.firstOf(creditor), ClaimBook.MAX_ENDED_OF_ONE_PARTY));
     }
 
-    private Stream<Touch> ofAnyClaim(long creditor, long debtor, String name) {
+    private Stream<Places> ofAnyClaim(long creditor, long debtor, String name) {
         return accounts.apply(creditor).filter(Account::isCreditor).isPresent()
                 ? ofClaim(creditor, debtor, name)
                 : Stream.empty();
     }
 
-    private Stream<Touch> ofClaim(long creditor, long debtor, String name) {
+    private Stream<Places> ofClaim(long creditor, long debtor, String name) {
         Supplier<ClaimKey> creditors = () -> ClaimKey.of(debtor, name, 0);
         Supplier<ClaimKey> debtors = () -> ClaimKey.of(creditor, name, 0);
         Optional<Account> found = find(debtor);
         if (found.isEmpty() && debtor != ClaimKey.ANYBODY) {
             return Stream.empty();
         }
-        return Stream.of(
+        return Stream.<Places>of(
                         from(Sorts.CLAIMS, creditor, creditors, 1),
                         from(Sorts.SETTLED, creditor, creditors, 1),
                         from(Sorts.DEBTS, debtor, debtors, 0),
@@ -315,7 +360,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
                                 : 2);
     }
 
-    private Stream<Touch> ofMonth(long landlord, long tenant, String name) {
+    private Stream<Places> ofMonth(long landlord, long tenant, String name) {
         return find(landlord).isEmpty() || find(tenant).isEmpty()
                 ? Stream.empty()
                 : Stream.of(
@@ -334,7 +379,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         return new Touch(sort.owner(owner), () -> sort.keyBytes(key.get()), following);
     }
 
-    private Stream<Touch> ofVote(long ward, Motion motion) {
+    private Stream<Places> ofVote(long ward, Motion motion) {
         return switch (motion) {
             // It may start a delay again. A halt can stop only one whose start was counted.
             case Motion.Withdraw _ ->
@@ -368,37 +413,49 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         };
     }
 
-    private Stream<Touch> ofRents(long payer, List<Operation.Transfer> payments) {
+    private Stream<Places> ofRents(long payer, List<Operation.Transfer> payments) {
         List<Long> landlords = accessOf(payer)
                 .flatMap(Access::monthlies)
                 .map(Mandate.Monthly::recipient)
                 .toList();
-        List<Touch> rents = landlords.isEmpty()
+        List<Places> rents = landlords.isEmpty()
                 ? List.of()
                 : payments.stream()
                         .filter(payment -> landlords.contains(payment.recipient()))
-                        .map(payment -> at(Sorts.TENANTS, payment.recipient(), payer))
+                        .<Places>map(payment -> at(Sorts.TENANTS, payment.recipient(), payer))
                         .toList();
         return rents.isEmpty() ? Stream.empty() : Stream.concat(rents.stream(), ofPending(payer));
     }
 
     /** Whatever changes an access also writes down a motion whose time has come. */
-    Stream<Touch> ofPending(long account) {
-        return accessOf(account)
-                        .flatMap(access -> access.pending().stream())
-                        .anyMatch(pending -> pending.dueMillis() <= timeMillis)
-                ? ofAllNamedBy(account)
-                : Stream.empty();
+    Places dueAt(long account) {
+        Access.Pending pending = find(account)
+                .flatMap(Account::extended)
+                .flatMap(Access::pending)
+                .orElse(null);
+        return pending != null && pending.dueMillis() <= timeMillis ? allNamedBy(account) : Places.NONE;
     }
 
-    private Stream<Touch> ofAllNamedBy(long account) {
+    private Stream<Places> ofPending(long account) {
+        return Stream.of(dueAt(account));
+    }
+
+    private Stream<Places> ofAllNamedBy(long account) {
+        return accessOf(account).map(_ -> allNamedBy(account));
+    }
+
+    private Places allNamedBy(long account) {
+        return namedByAccess.computeIfAbsent(account, _ -> Many.counting(() -> namedBy(account)));
+    }
+
+    private Stream<Places> namedBy(long account) {
         return accessOf(account)
                 .flatMap(access -> Stream.concat(
                         Office.in(access).keySet().stream().map(trustee -> at(Sorts.WARDS, trustee, account)),
                         access.monthlies().flatMap(rent -> ofEnding(account, rent))));
     }
 
-    private Stream<Touch> ofEnding(long payer, Mandate.Monthly rent) {
+    private Stream<Places> ofEnding(long payer, Mandate.Monthly rent) {
         return Stream.concat(
                 Stream.of(
                         at(Sorts.TENANTS, rent.recipient(), payer),
@@ -413,11 +470,26 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         return from(Sorts.RENT_STOPS, rent.recipient(), () -> ClaimKey.of(payer, rent.name(), 0), 0);
     }
 
-    Stream<Touch> ofBatch(long payer, String run, List<Operation.Transfer> rows) {
-        return Stream.concat(Stream.of(ofRun(payer, run)), Stream.concat(ofRows(payer, rows), ofRents(payer, rows)));
+    Stream<Places> ofBatch(long payer, String run, List<Operation.Transfer> rows) {
+        return Stream.concat(
+                Stream.concat(Stream.of(ofRun(payer, run)), ofPlainRows(payer, run, rows)),
+                Stream.concat(ofRows(payer, rows), ofRents(payer, rows)));
     }
 
-    private Stream<Touch> ofRows(long payer, List<Operation.Transfer> rows) {
+    /** A row without a reference may pay a rent of its run's name, if its recipient has ever been owed anything. */
+    private Stream<Places> ofPlainRows(long payer, String run, List<Operation.Transfer> rows) {
+        if (!chargesWhatIsRead || accounts.apply(payer).flatMap(Account::tree).isEmpty()) {
+            return Stream.empty();
+        }
+        return rows.stream()
+                .filter(row -> row.reference().isEmpty()
+                        && accounts.apply(row.recipient())
+                                .filter(Account::isCreditor)
+                                .isPresent())
+                .map(row -> from(Sorts.RENTS_OWED, payer, () -> ClaimKey.of(row.recipient(), run, 0), 0));
+    }
+
+    private Stream<Places> ofRows(long payer, List<Operation.Transfer> rows) {
         return rows.stream().filter(row -> !row.reference().isEmpty()).flatMap(row -> {
             Supplier<Debt.Request> terms =
                     () -> new Debt.Request(row.recipient(), row.reference(), row.amount(), timeMillis / 1000);
@@ -426,8 +498,8 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
     }
 
     @SafeVarargs
-    private List<Touch> ofMember(long signer, long member, long space, Sort<Long, ?>... besideMembers) {
-        var touches = new ArrayList<>(List.of(at(Sorts.MEMBERS, space, member)));
+    private List<Places> ofMember(long signer, long member, long space, Sort<Long, ?>... besideMembers) {
+        var touches = new ArrayList<Places>(List.of(at(Sorts.MEMBERS, space, member)));
         for (Sort<Long, ?> sort : besideMembers) {
             touches.add(at(sort, space, member));
         }
@@ -472,7 +544,7 @@ public record Touches(LongFunction<Optional<Account>> accounts, LongFunction<Opt
         return new Touch(sort.owner(owner), () -> sort.keyBytes(key), 0);
     }
 
-    private static List<Touch> all(Stream<Touch> some, Stream<Touch> others) {
-        return Stream.concat(some, others).toList();
+    private static List<Places> all(Stream<? extends Places> some, Stream<? extends Places> others) {
+        return Stream.<Places>concat(some, others).toList();
     }
 }

@@ -1,7 +1,7 @@
 package coop.tidewater.ledger.state;
 
 import coop.tidewater.ledger.rules.PageSource;
-import coop.tidewater.ledger.rules.Touches;
+import coop.tidewater.ledger.rules.Places.Touch;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.state.Account;
@@ -52,7 +52,7 @@ public final class CertifiedTrees {
     }
 
     /** Brings the certified pages for one owner's touches into memory. Any thread may call it. */
-    public void fetch(List<Touches.Touch> touches) {
+    public void fetch(List<Touch> touches) {
         Owner owner = touches.getFirst().owner();
         var _ = withPages(
                 () -> state.arrayOf(owner.kind().table())

@@ -6,8 +6,9 @@ import coop.tidewater.ledger.execution.Rulebook;
 import coop.tidewater.ledger.rules.BlockContext;
 import coop.tidewater.ledger.rules.BlockRules;
 import coop.tidewater.ledger.rules.CertifiedRecords;
+import coop.tidewater.ledger.rules.Places;
+import coop.tidewater.ledger.rules.Places.Touch;
 import coop.tidewater.ledger.rules.Records;
-import coop.tidewater.ledger.rules.Touches.Touch;
 import coop.tidewater.ledger.rules.quotas.QuotaCheck;
 import coop.tidewater.ledger.rules.quotas.TouchRation;
 import coop.tidewater.migrate.v3.ledger.RoundTouches.Carried;
@@ -33,6 +34,7 @@ import coop.tidewater.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** The frozen rules of one version. */
 public final class FrozenRulebook implements Rulebook {
@@ -137,9 +139,10 @@ public final class FrozenRulebook implements Rulebook {
                         event.timeMillis(),
                         event.actions().stream().map(Twins::frozen).toList()))
                 .toList();
+        var touches = new Touches(records.accounts()::get, records.spaces()::get, block.timeMillis(), version);
         var rationed = coop.tidewater.migrate.v3.ledger.RoundTouches.of(
                 carried,
-                new Touches(records.accounts()::get, records.spaces()::get, block.timeMillis(), version),
+                touches,
                 block.height(),
                 block.timeMillis() - block.last().timeMillis());
         if (version >= Version.THIRD) {
@@ -154,15 +157,13 @@ public final class FrozenRulebook implements Rulebook {
                                 claim.creator(),
                                 claim.coop(),
                                 actions.get(claim.place()),
-                                asLive(claim.touches())))
+                                new Places.Many(claim.touches(), () -> asLive(touches.of(claim.action())))))
                         .toList(),
                 rationed.deferred());
     }
 
-    private static List<Touch> asLive(List<Touches.Touch> touches) {
-        return touches.stream()
-                .map(old -> new Touch(old.owner(), old.key(), old.following()))
-                .toList();
+    private static Stream<Touch> asLive(List<Touches.Touch> touches) {
+        return touches.stream().map(old -> new Touch(old.owner(), old.key(), old.following()));
     }
 
     @Override

@@ -46,9 +46,22 @@ final class BatchRows {
         }
     }
 
+    /** For rows that are refused unseen. To judge them would write down a motion whose time has come, so that is still done. */
+    static void passOver(Records records, Settlements settlements, long payer, List<Operation.Transfer> rows) {
+        if (records.accounts().get(payer).flatMap(Account::extended).isPresent()) {
+            rows.stream()
+                    .filter(row -> !isToARetired(row, records.accounts()))
+                    .forEach(row -> settlements.debts().accessRules().settleRents(payer, row.recipient()));
+        }
+    }
+
+    private static boolean isToARetired(Operation.Transfer row, Records.Array<Account> accounts) {
+        return accounts.get(row.recipient()).filter(Account::isRetired).isPresent();
+    }
+
     /** What is owed comes first: a request's record does not say which month or part it was for. */
     private Verdict judge(Operation.Transfer row) {
-        if (accounts.get(row.recipient()).filter(Account::isRetired).isPresent()) {
+        if (isToARetired(row, accounts)) {
             return Verdict.ACCOUNT_CLOSED;
         }
         Verdict verdict = byName.payRow(row, run);

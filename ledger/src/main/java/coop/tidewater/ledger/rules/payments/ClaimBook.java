@@ -4,6 +4,8 @@ import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.Trees;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.Mend;
+import coop.tidewater.protocol.Mends;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Tenancy;
@@ -65,18 +67,39 @@ public final class ClaimBook {
 
     /** The open ones with that key's party and name. */
     List<Map.Entry<ClaimKey, Claim>> named(long creditor, ClaimKey key) {
+        return some(creditor, key.withSlot(0), MAX_OF_ONE_NAME);
+    }
+
+    /** Of those, the ones up to its slot. It reads no other, since a century of months to come may be written down. */
+    List<Map.Entry<ClaimKey, Claim>> namedThrough(long creditor, ClaimKey end) {
         return mayHaveAny(creditor)
                 ? trees.of(Sorts.CLAIMS, creditor)
-                        .from(key.withSlot(0), MAX_OF_ONE_NAME, key::hasNameOf)
+                        .from(end.withSlot(0), MAX_OF_ONE_NAME, key -> end.hasNameOf(key) && key.slot() <= end.slot())
+                        .entries()
+                : List.of();
+    }
+
+    /** Whether one with that key's party and name is open in its slot, or a later one. */
+    boolean hasNamedFrom(long creditor, ClaimKey first, Mends mends) {
+        return mends.has(Mend.UNCHARGED_READS)
+                ? !some(creditor, first, 1).isEmpty()
+                : named(creditor, first).stream().anyMatch(open -> open.getKey().slot() >= first.slot());
+    }
+
+    private List<Map.Entry<ClaimKey, Claim>> some(long creditor, ClaimKey first, int most) {
+        return mayHaveAny(creditor)
+                ? trees.of(Sorts.CLAIMS, creditor)
+                        .from(first, most, first::hasNameOf)
                         .entries()
                 : List.of();
     }
 
     /** The name with that mark, as far as the two have an open claim or a settled month under it. */
-    Stream<String> namesMarked(long debtor, long creditor, long mark) {
+    Stream<String> namesMarked(long debtor, long creditor, long mark, Mends mends) {
+        int most = mends.has(Mend.UNCHARGED_READS) ? FEW_CLAIMS : MAX_OF_ONE_NAME;
         var ended = new ClaimKey(creditor, mark, 0);
         return Stream.concat(
-                        named(creditor, ended.withParty(debtor)).stream(),
+                        some(creditor, ended.withParty(debtor), most).stream(),
                         mayHaveAny(creditor)
                                 ? trees.of(Sorts.PAID, debtor).from(ended, 1, ended::hasNameOf).entries().stream()
                                 : Stream.empty())

@@ -42,13 +42,13 @@ public final class PayRuns {
         return !name.isEmpty() && find(payer, name).isPresent();
     }
 
-    /** @param rowsBytes the room that the records of those rows need */
+    /**
+     * The caller has {@linkplain #checkName checked its name}.
+     *
+     * @param rowsBytes the room that the records of those rows need
+     */
     Verdict pay(ActingAccount payer, Operation.PayBatch batch, List<Operation.Transfer> payable, long rowsBytes) {
         OptionalLong credits = Operation.PayBatch.sumOf(payable);
-        Verdict verdict = checkName(payer.number(), batch.run(), batch.index());
-        if (verdict != Verdict.DONE) {
-            return verdict;
-        }
         if (!batch.rows().stream().allMatch(row -> trees.hasAccount(row.recipient()))) {
             return Verdict.NO_SUCH_ACCOUNT;
         }

@@ -147,6 +147,11 @@ public final class PaymentRules {
         if (isTreasury && approval.isEmpty()) {
             return Outcome.of(Verdict.NO_MANDATE);
         }
+        Verdict byName = settlements.runs().checkName(number, batch.run(), batch.index());
+        if (byName != Verdict.DONE) {
+            BatchRows.passOver(records, settlements, number, batch.rows());
+            return Outcome.of(byName);
+        }
         var rows = new BatchRows(records, settlements, number, batch.run().name(), batch.rows());
         Verdict verdict = settlements.runs().pay(payer, batch, rows.payable(), rows.bytes());
         if (verdict != Verdict.DONE) {

@@ -167,7 +167,7 @@ final class PaymentsByName {
                                 .map(Mandate.Monthly::name),
                         debts.rents().recorded(payer, new ClaimKey(creditor, mark.getAsLong(), 0)).stream()
                                 .map(Rent::name),
-                        claims.namesMarked(payer, creditor, mark.getAsLong()))
+                        claims.namesMarked(payer, creditor, mark.getAsLong(), debts.mends()))
                 .flatMap(names -> names)
                 .filter(name -> ClaimKey.markOf(name) == mark.getAsLong()
                         && !ClaimReference.of(name).equals(name))
@@ -200,10 +200,9 @@ final class PaymentsByName {
                 .forEach(month -> all.put(
                         named.withSlot(ClaimKey.slotOf(month)),
                         found.month(month).orElseThrow())));
-        claims.named(creditor, named).stream()
+        claims.namedThrough(creditor, named.withSlot(ClaimKey.slotOf(lastMonth))).stream()
                 .filter(written -> !debts.rents().dropIfSettled(creditor, written.getKey()))
                 .forEach(written -> all.put(written.getKey(), written.getValue()));
-        all.tailMap(named.withSlot(ClaimKey.slotOf(lastMonth + 1))).clear();
         return all;
     }
 

@@ -87,8 +87,9 @@ public record RentRules(DebtBook debts) {
             boolean isOnRecord = debts.claims()
                             .firstSettled(tenant, landlord, terms.name(), first)
                             .isPresent()
-                    || debts.claims().named(landlord, ClaimKey.of(tenant, terms.name(), 0)).stream()
-                            .anyMatch(open -> open.getKey().slot() >= ClaimKey.slotOf(first))
+                    || debts.claims()
+                            .hasNamedFrom(
+                                    landlord, ClaimKey.of(tenant, terms.name(), ClaimKey.slotOf(first)), debts.mends())
                     || LongStream.of(first, first + 1)
                             .anyMatch(month -> older.of(terms.name(), landlord, month, debts.accessOf(tenant))
                                     != Collected.Known.UNSETTLED);

@@ -52,6 +52,24 @@ record ScheduleBook(Trees trees, Meter meter) {
         return true;
     }
 
+    /** It looks only at those that are stored, so it reads no more than the owner's tree has. */
+    void removeBatches(Schedule schedule) {
+        ClaimKey named = schedule.key();
+        for (long batch = firstStored(schedule, named, 0);
+                batch < schedule.run().batches();
+                batch = firstStored(schedule, named, (int) batch + 1)) {
+            removeBatch(schedule, (int) batch);
+        }
+    }
+
+    private long firstStored(Schedule schedule, ClaimKey named, int fromBatch) {
+        return trees.of(Sorts.SCHEDULED_ROWS, schedule.owner())
+                .from(ScheduledBatch.keyOf(named, fromBatch, 0), 0, named::hasNameOf)
+                .next()
+                .map(key -> key.slot() / ScheduledBatch.MAX_PIECES)
+                .orElse(Long.MAX_VALUE);
+    }
+
     void removeBatch(Schedule schedule, int batch) {
         ClaimKey named = schedule.key();
         for (int piece = 0; piece < ScheduledBatch.MAX_PIECES; piece++) {

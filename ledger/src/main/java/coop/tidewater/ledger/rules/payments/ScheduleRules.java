@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -158,7 +157,7 @@ public final class ScheduleRules {
         if (!book.has(schedule)) {
             return whyGone(schedule);
         }
-        IntStream.range(0, schedule.run().batches()).forEach(batch -> book.removeBatch(schedule, batch));
+        book.removeBatches(schedule);
         end(schedule);
         return Verdict.DONE;
     }

@@ -1,5 +1,6 @@
 package coop.tidewater.ledger.rules.quotas;
 
+import coop.tidewater.ledger.rules.Places;
 import coop.tidewater.ledger.rules.Touches;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
@@ -31,7 +32,7 @@ public final class TouchRation {
             List.of(Claim::creator, Claim::coop, claim -> claim.action.signer());
 
     /** @param place among the round's actions */
-    public record Claim(int place, int creator, int coop, Action action, List<Touches.Touch> touches) {
+    public record Claim(int place, int creator, int coop, Action action, Places touches) {
         boolean isUrgent() {
             return action.operation() instanceof Operation.BringsKey
                     || action.operation() instanceof Operation.Vote(long _, Motion.Halt _)
@@ -55,7 +56,7 @@ public final class TouchRation {
     }
 
     private static List<Claim> beyond(long room, List<Claim> claims, long height) {
-        if (claims.stream().mapToLong(claim -> claim.touches.size()).sum() <= room) {
+        if (claims.stream().mapToLong(claim -> claim.touches.count()).sum() <= room) {
             return List.of();
         }
         List<Claim> waiting = turnsOf(inFairOrder(claims, 0)).stream()
@@ -68,7 +69,7 @@ public final class TouchRation {
         int favoured = creators.get(Math.floorMod(height, creators.size()));
         int spared = waiting.stream()
                 .filter(claim -> claim.creator == favoured)
-                .max(Comparator.<Claim>comparingInt(claim -> claim.touches.size())
+                .max(Comparator.<Claim>comparingInt(claim -> claim.touches.count())
                         .thenComparingInt(claim -> -claim.place))
                 .orElseThrow()
                 .place;
@@ -90,7 +91,7 @@ public final class TouchRation {
         var turns = new ArrayList<Turn>(ordered.size());
         long touches = 0;
         for (Claim claim : ordered) {
-            touches += claim.touches.size();
+            touches += claim.touches.count();
             turns.add(new Turn(claim, touches));
         }
         return turns;

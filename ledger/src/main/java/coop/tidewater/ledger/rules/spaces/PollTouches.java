@@ -3,15 +3,14 @@ package coop.tidewater.ledger.rules.spaces;
 import static coop.tidewater.ledger.rules.Touches.at;
 import static coop.tidewater.ledger.rules.Touches.from;
 
+import coop.tidewater.ledger.rules.Places;
 import coop.tidewater.ledger.rules.Touches;
-import coop.tidewater.ledger.rules.Touches.Touch;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.poll.Bylaws;
 import coop.tidewater.protocol.poll.PollKey;
 import coop.tidewater.protocol.poll.RollPage;
 import coop.tidewater.protocol.poll.Slate;
 import coop.tidewater.protocol.tree.Sorts;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -22,7 +21,7 @@ public final class PollTouches {
 
     private PollTouches() {}
 
-    public static List<Touch> of(long signer, Operation.InPolls operation) {
+    public static List<Places> of(long signer, Operation.InPolls operation) {
         long space = operation.space();
         return switch (operation) {
             case Operation.CastBallot ballot ->
@@ -77,7 +76,7 @@ public final class PollTouches {
     }
 
     /** The present bylaws have as many places as the new, and an amendment's poll besides. */
-    public static Stream<Touch> of(long officer, Operation.AdoptBylaws asked) {
+    public static Stream<Places> of(long officer, Operation.AdoptBylaws asked) {
         long space = asked.bylaws().map(Bylaws::space).orElse(0L);
         long roll = asked.bylaws().map(Bylaws::roll).orElse(0L);
         return Stream.concat(
@@ -85,16 +84,16 @@ public final class PollTouches {
                 andFurther(6, space, ofBylaws(asked.treasury(), space, roll)).stream());
     }
 
-    private static Stream<Touch> ofBylaws(long treasury, long space, long roll) {
+    private static Stream<Places> ofBylaws(long treasury, long space, long roll) {
         return Stream.of(
                 at(Sorts.CONSTITUTION, treasury, true),
                 at(Sorts.BYLAWS, space, treasury),
                 at(Sorts.ROLLS, space, roll));
     }
 
-    private static List<Touch> ofDrawing(Operation.DrawRoll part) {
+    private static List<Places> ofDrawing(Operation.DrawRoll part) {
         long roll = part.roll().orElse(Long.MAX_VALUE);
-        Stream<Touch> pages = part.accounts().stream()
+        Stream<Places> pages = part.accounts().stream()
                 .map(account -> RollPage.keyOf(roll, account))
                 .distinct()
                 .map(key -> at(Sorts.VOTERS, part.space(), key));
@@ -104,8 +103,8 @@ public final class PollTouches {
                 Stream.concat(Stream.of(at(Sorts.ROLLS, part.space(), roll)), pages));
     }
 
-    private static List<Touch> andFurther(int count, long space, Stream<Touch> known) {
-        return Stream.concat(known, Collections.nCopies(count, at(Sorts.POLL_COUNT, space, true)).stream())
+    private static List<Places> andFurther(int count, long space, Stream<Places> known) {
+        return Stream.concat(known, Stream.of(Places.Many.copiesOf(at(Sorts.POLL_COUNT, space, true), count)))
                 .toList();
     }
 }

@@ -62,7 +62,7 @@ public record RoundTouches(List<Claim> claims, BitSet deferred) {
                             .apply(action.signer())
                             .map(Account::coop)
                             .orElse(-1);
-                    claims.add(new Claim(place, event.creator(), coop, action, own));
+                    claims.add(new Claim(place, event.creator(), coop, action, own.size()));
                 }
                 place++;
             }

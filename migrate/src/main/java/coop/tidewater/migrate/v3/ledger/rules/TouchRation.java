@@ -30,7 +30,7 @@ public final class TouchRation {
             List.of(Claim::creator, Claim::coop, claim -> claim.action.signer());
 
     /** @param place among the round's actions */
-    public record Claim(int place, int creator, int coop, Action action, List<Touches.Touch> touches) {
+    public record Claim(int place, int creator, int coop, Action action, int touches) {
         boolean isUrgent() {
             return action.operation() instanceof Operation.BringsKey
                     || action.operation() instanceof Operation.Vote(long _, Motion.Halt _)
@@ -54,7 +54,7 @@ public final class TouchRation {
     }
 
     private static List<Claim> beyond(long room, List<Claim> claims, long height) {
-        if (claims.stream().mapToLong(claim -> claim.touches.size()).sum() <= room) {
+        if (claims.stream().mapToLong(claim -> claim.touches).sum() <= room) {
             return List.of();
         }
         List<Claim> waiting = turnsOf(inFairOrder(claims, 0)).stream()
@@ -67,8 +67,7 @@ public final class TouchRation {
         int favoured = creators.get(Math.floorMod(height, creators.size()));
         int spared = waiting.stream()
                 .filter(claim -> claim.creator == favoured)
-                .max(Comparator.<Claim>comparingInt(claim -> claim.touches.size())
-                        .thenComparingInt(claim -> -claim.place))
+                .max(Comparator.<Claim>comparingInt(claim -> claim.touches).thenComparingInt(claim -> -claim.place))
                 .orElseThrow()
                 .place;
         return waiting.stream().filter(claim -> claim.place != spared).toList();
@@ -89,7 +88,7 @@ public final class TouchRation {
         var turns = new ArrayList<Turn>(ordered.size());
         long touches = 0;
         for (Claim claim : ordered) {
-            touches += claim.touches.size();
+            touches += claim.touches;
             turns.add(new Turn(claim, touches));
         }
         return turns;
