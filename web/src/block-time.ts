@@ -13,13 +13,19 @@ const MOST_LAG_MILLIS = 4_000;
 const TURN_MILLIS = 100;
 const TURN_IN_A_STALL_MILLIS = 500;
 const STALL_AFTER_MILLIS = 5_000;
+/** Only a node's own progress shows a device with a wrong clock that time runs. So of many nodes, a few are asked again and again. */
+const [GROUP, TURNS_PER_GROUP] = [8, 32];
 
 export class BlockTime {
   #newest = 0n;
   /** The elapsed time at which that block was first seen. */
   #seenAt = -Infinity;
-  /** Its time agreed with the device's clock, or with the sighting before. A stalled network's last block does neither. */
+  /**
+   * Its time agreed with the device's clock, with a current sighting before it, or with the one before at the same node. A stalled
+   * network's last blocks do none of that, even where its nodes are a block apart.
+   */
   #wasCurrent = false;
+  readonly #byNode = new WeakMap<object, { readonly time: bigint; readonly at: number }>();
   readonly #waiters = new Set<{ readonly time: bigint; readonly resume: () => void }>();
   #newestWaiterAt = 0;
   #isLooking = false;
@@ -37,12 +43,18 @@ export class BlockTime {
     return this.#wasCurrent && performance.now() - this.#seenAt < FRESH_MILLIS;
   }
 
-  /** Only for a verified block. */
-  saw(time: bigint): void {
+  /** Only for a verified block, which that node has just shown. */
+  saw(time: bigint, node: object = this): void {
+    const [before, at] = [this.#byNode.get(node), performance.now()];
+    if (!before || time > before.time) this.#byNode.set(node, { time, at });
     if (time <= this.#newest) return;
-    const lags = [Number(time) - Date.now(), this.millisUntil(time)];
+    const lags = [
+      Number(time) - Date.now(),
+      this.#wasCurrent ? this.millisUntil(time) : Infinity,
+      before ? Number(time - before.time) - (at - before.at) : Infinity,
+    ];
     this.#wasCurrent = lags.some((lag) => Math.abs(lag) < MOST_LAG_MILLIS);
-    [this.#newest, this.#seenAt] = [time, performance.now()];
+    [this.#newest, this.#seenAt] = [time, at];
     for (const waiter of this.#waiters) if (time > waiter.time) waiter.resume();
   }
 
@@ -96,6 +108,6 @@ export class BlockTime {
     if (!this.#isLooking) return;
     const isStalled = performance.now() - this.#newestWaiterAt > STALL_AFTER_MILLIS;
     setTimeout(() => this.#takeTurn(turn + 1), isStalled ? TURN_IN_A_STALL_MILLIS : TURN_MILLIS);
-    this.look(turn).catch(() => {});
+    this.look(Math.floor(turn / TURNS_PER_GROUP) * GROUP + (turn % GROUP)).catch(() => {});
   }
 }

@@ -1,13 +1,13 @@
 import { Action } from "./actions.ts";
 import { BlockTime } from "./block-time.ts";
-import type { CertifiedHeader, Header } from "./blocks.ts";
+import type { Anchor, CertifiedHeader, Header } from "./blocks.ts";
 import { hash, type Signer } from "./crypto.ts";
 import { discover, type Found } from "./discovery.ts";
 import { Gatherer } from "./exchange.ts";
 import { Nodes, type Try, type Trying } from "./failover.ts";
 import { type Claim, NodeLink, nodeAddress } from "./node.ts";
 import { LEAST_PATIENCE_MILLIS } from "./policy.ts";
-import { type Query, queries, type Reading } from "./queries.ts";
+import { type Query, queries, type Reading, type StateProof } from "./queries.ts";
 import { type AnyEntry, Payment, type PaymentEntry, type Receipt } from "./receipts.ts";
 import { hidesARescue, joined, positionOf, Seen, toldOf, withVersion1 } from "./seen.ts";
 import { ActionClosed, NoAnswer, OutcomeUnknown, Outdated, SecondBest, Setback } from "./setback.ts";
@@ -233,11 +233,10 @@ export class Client {
           }));
       const readings = claims.map(({ reply, anchor }, index) => {
         prove(reply.kind === "value", "reply", "the reply does not answer the question");
-        const reading = this.verifier.checkAnswer(asked[index] as Query<T>, reply.proof, anchor, minPosition);
+        const reading = this.acceptAnswer(asked[index] as Query<T>, reply.proof, anchor, minPosition, link);
         // The answer may have brought the branch of a bookmark, whose position could not be asked for until now.
         if (reading.position < positionOf(seen, this.verifier))
           throw new Setback(link.address, "behind", "it is behind what was seen before");
-        this.#saw(anchor.header);
         return reading;
       });
       const { height, time } = claims
@@ -287,11 +286,24 @@ export class Client {
     this.#saw(entry.receipt.block.header);
   }
 
+  /** The same for a proof of the state. Whatever a node proves passes through one of the two. */
+  acceptAnswer<T>(
+    query: Query<T>,
+    proof: StateProof,
+    anchor: Anchor,
+    minPosition: bigint,
+    link?: NodeLink,
+  ): Reading<T> {
+    const reading = this.verifier.checkAnswer(query, proof, anchor, minPosition);
+    this.#saw(anchor.header, link);
+    return reading;
+  }
+
   async #lookAtTheTime(turn: number): Promise<void> {
     const { links, current } = this.nodes;
     const link = links[(links.indexOf(current) + turn) % links.length] as NodeLink;
     const header = await link.provedBlock(AbortSignal.timeout(LOOK_MILLIS));
-    if (!this.verifier.isInDoubt(header)) this.#saw(header);
+    if (!this.verifier.isInDoubt(header)) this.#saw(header, link);
   }
 
   #linkTo(address: string): NodeLink {
@@ -310,7 +322,7 @@ export class Client {
 
   #closureOf(action: Action, { reply, anchor }: Claim): ActionClosed["how"] {
     prove(reply.kind === "closed", "reply", "the reply does not answer the action");
-    const { value: isSpent } = this.verifier.checkAnswer(
+    const { value: isSpent } = this.acceptAnswer(
       queries.isSpent(action.signer, action.number),
       reply.proof,
       anchor,
@@ -318,18 +330,17 @@ export class Client {
     );
     if (isSpent) return "already-used";
     prove(this.verifier.hasExpired(action, anchor.header), "reply", "the action is said to be closed, but is not");
-    this.time.saw(anchor.header.time);
     return "expired";
   }
 
-  #saw(header: Header): void {
+  #saw(header: Header, link?: NodeLink): void {
     const { position, time } = header;
     prove(
       !hidesARescue(this.#seen, header, this.verifier),
       "position",
       "it knows nothing of a rescue that was seen before",
     );
-    this.time.saw(time);
+    this.time.saw(time, link ?? {});
     const marks = [{ branch: this.verifier.branch, position, time }];
     this.#seen = joined(this.#seen, { promised: 0n, marks }, this.verifier);
   }

@@ -2,6 +2,7 @@
 import type { Action } from "./actions.ts";
 import type { Client } from "./client.ts";
 import { DEFAULT_PATIENCE_MILLIS, pause, type Trying } from "./failover.ts";
+import type { Verdict } from "./outcome.ts";
 import { queries } from "./queries.ts";
 import type { Entry, Receipt } from "./receipts.ts";
 import { ActionClosed, OutcomeUnknown, Setback } from "./setback.ts";
@@ -23,6 +24,51 @@ const LONGEST_TIMER_MILLIS = 2 ** 31 - 1;
  */
 export type Ending =
   { readonly kind: "applied"; readonly entry: Entry } | { readonly kind: "unsent" | "expired" | "displaced" };
+
+/** The rules may give these refusals because the same has been done before. */
+const OF_A_REPEAT: ReadonlySet<Verdict> = new Set<Verdict>([
+  "already paid",
+  "paid meanwhile",
+  "claim exists",
+  "beyond claim",
+  "no such claim",
+  "not due",
+  "cannot tell",
+  "request too old",
+  "row refused",
+  "no such schedule",
+  "no such escrow",
+  "mandate exists",
+  "unfit change",
+  "version differs",
+  "already enrolled",
+  "already taken",
+  "already in space",
+  "not in space",
+  "already erased",
+  "already voted",
+  "already open",
+  "not elected",
+  "no such proposal",
+]);
+/** A treasury's first payment may have spent the allowance, and the rules look at these before they look at the debt. */
+const BEFORE_THE_DEBT: ReadonlySet<Verdict> = new Set<Verdict>(["no mandate", "no vote", "payer locked"]);
+
+/**
+ * Whether it may be said that what was asked for has not been done, and never will be.
+ * @param earlier what the caller knows of other actions for the same: it has proved that there is `none`, or its records show none but
+ *   one may be `unseen`, or one is `possible`
+ */
+export function isNever(ending: Ending, earlier: "none" | "unseen" | "possible"): boolean {
+  if (ending.kind !== "applied" || earlier === "possible") return earlier !== "possible";
+  const { action, receipt } = ending.entry;
+  const { verdict } = receipt.inclusion.outcome;
+  if (verdict === "done" || verdict === "approved") return false;
+  const { operation, signer } = action;
+  const payer = operation.kind === "payFrom" ? operation.treasury : "payer" in operation ? operation.payer : signer;
+  const isAnothers = payer !== signer || operation.kind === "settleEscrow";
+  return earlier === "none" || !(OF_A_REPEAT.has(verdict) || (isAnothers && BEFORE_THE_DEBT.has(verdict)));
+}
 
 /** The deadline has left no time to sign. */
 export class TooLate extends Error {

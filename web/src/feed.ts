@@ -15,10 +15,14 @@ import { Setback } from "./setback.ts";
 import { prove } from "./unproved.ts";
 import { decode, equal, fromHex, list, record, varint, whole } from "./wire.ts";
 
-/** A feed that brings nothing recent for this long moves to another node, in case this one is keeping actions back. */
+/**
+ * A feed that brings nothing recent for this long moves to another node, in case this one is keeping actions back. That doubles each time
+ * that all nodes have been left in the middle of old blocks for nothing, since the link may be what is slow.
+ */
 const QUIET_FEED_MILLIS = 20_000;
-/** So many entries that wait for a space's next action show that the node is not quiet. */
-const MANY_HELD = 1_000;
+const MOST_DOUBLINGS = 10;
+/** So many old blocks, or entries that wait for a space's next action, show that the node is not quiet. No network makes blocks so fast. */
+const MANY = 1_000;
 const PAUSE_BETWEEN_FEEDS_MILLIS = 250;
 /** A node takes a request line of 4,096 bytes. */
 const MAX_FILTER_CHARACTERS = 3_900;
@@ -67,6 +71,7 @@ export async function* feed(
   // Those of the history that `after` is in, once a node has told of its epochs.
   let restarts: readonly Header[] | undefined = cursor?.restarts;
   let wasFruitless = false;
+  let slowTurns = 0;
   const lines = new FeedLines(client, accounts, following);
   while (!signal?.aborted) {
     const link = client.nodes.current;
@@ -76,7 +81,14 @@ export async function* feed(
     const events = new Events(client, link, hangUp.signal);
     const links = new FeedSpaces(client, spaces, following);
 
-    let quiet = setTimeout(stop, QUIET_FEED_MILLIS);
+    const began = after;
+    const patience =
+      QUIET_FEED_MILLIS * 2 ** Math.min(Math.floor(slowTurns / client.nodes.links.length), MOST_DOUBLINGS);
+    let quiet = setTimeout(stop, patience);
+    const renew = () => {
+      clearTimeout(quiet);
+      quiet = setTimeout(stop, patience);
+    };
     signal?.addEventListener("abort", stop);
     try {
       // A cursor's restarts can be held only against a client that knows its own.
@@ -96,12 +108,13 @@ export async function* feed(
       reading: for await (const next of events.entries(`/v1/feed?after=${after}${filter}`)) {
         restarts ??= restartsAtStart();
         if (keptOf(after, restarts, client) < after) break;
+        if (events.hasPassedManyBlocks()) renew();
         if (!next) continue;
         const [last, own] = [held.at(-1)?.receipt.inclusion.position ?? after, next.receipt.inclusion.position];
         prove(filter ? own > last : own === last + 1n, "position", "the feed skips or repeats an action");
         prove(!filter || isAbout(next, accounts, spaces), "action", "the feed holds what was not asked for");
         links.take(next, after);
-        if (held.push(next) % MANY_HELD === 0) quiet = renewed(quiet, stop);
+        if (held.push(next) % MANY === 0) renew();
         for (let entry = held[first]; entry; entry = held[++first]) {
           const { position } = entry.receipt.inclusion;
           if ((await links.skip(after, position - 1n)) < position - 1n) continue reading;
@@ -112,10 +125,10 @@ export async function* feed(
           after = position;
           restarts = client.verifier.restartsFrom(0n);
           wasFruitless = false;
-          const isRecent = Date.now() - Number(entry.receipt.block.header.time) < MAX_AGE_MILLIS;
+          const isRecent = !isOld(entry.receipt.block.header);
           if (isRecent) clearTimeout(quiet);
           yield entry;
-          if (isRecent) quiet = renewed(quiet, stop);
+          if (isRecent) renew();
         }
         [held, first] = [[], 0];
       }
@@ -131,15 +144,13 @@ export async function* feed(
     const fresh = new FeedSpaces(client, spaces, following);
     const resumed = async () => lines.skip(after, await fresh.skip(after, events.passed(after)));
     if (filter && !isAtFault) after = (await resumed().catch(() => undefined)) ?? after;
+    slowTurns = after !== began ? 0 : slowTurns + Number(!isAtFault && events.isInThePast);
     client.nodes.turnFrom(link);
     await pause(PAUSE_BETWEEN_FEEDS_MILLIS);
   }
 }
 
-function renewed(quiet: ReturnType<typeof setTimeout>, stop: () => void): ReturnType<typeof setTimeout> {
-  clearTimeout(quiet);
-  return setTimeout(stop, QUIET_FEED_MILLIS);
-}
+const isOld = ({ time }: Header) => Date.now() - Number(time) >= MAX_AGE_MILLIS;
 
 /** What is left of a position that was reached when those were all the restarts. */
 function keptOf(position: bigint, earlier: readonly Header[], { verifier }: Client): bigint {
@@ -169,6 +180,7 @@ export function isAbout(entry: AnyEntry, accounts: readonly bigint[], spaces: re
 /** One connection's events: blocks, each followed by some of its entries. */
 class Events {
   #block: CertifiedHeader | undefined;
+  #countedFrom: bigint | undefined;
 
   constructor(
     private readonly client: Client,
@@ -195,6 +207,21 @@ class Events {
       this.client.accept(entry);
       yield entry;
     }
+  }
+
+  get isInThePast(): boolean {
+    return this.#block !== undefined && isOld(this.#block.header);
+  }
+
+  /** Old ones, since it last said so. */
+  hasPassedManyBlocks(): boolean {
+    if (!this.#block || !this.isInThePast) return false;
+    const { height } = this.#block.header;
+    this.#countedFrom ??= height;
+    if (height < this.#countedFrom + BigInt(MANY)) return false;
+    this.client.verifier.checkHeader(this.#block);
+    this.#countedFrom = height;
+    return true;
   }
 
   /** Where a filtered feed may resume, so that the next node need not search again what this one has. */

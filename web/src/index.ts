@@ -69,7 +69,7 @@ export { ClosedSpace, type Legibility, MAX_SEALED_BYTES, MAX_SEALINGS, type Open
 export { hasPaidMonth } from "./collected.ts";
 export { approvalsNeeded, type Council, councilOf, deadlineOf, PROPOSAL_LIFE_MILLIS, votesFor } from "./council.ts";
 export { favourQuickStart, type Signer, SigningKey } from "./crypto.ts";
-export { type Ending, settle } from "./deadline.ts";
+export { type Ending, isNever, settle } from "./deadline.ts";
 export { type Debt, isSameDebt } from "./debt.ts";
 export type { Found } from "./discovery.ts";
 export { collectionOfDue, type Due, Dues, debtOf, forgivenessOf, isInArrears, paymentOfDue } from "./dues.ts";

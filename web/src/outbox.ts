@@ -4,27 +4,25 @@ import { accessOf, hasKey } from "./access.ts";
 import { Action, actionId, Operation } from "./actions.ts";
 import type { Bill } from "./billing.ts";
 import { inVersion3 } from "./book.ts";
-import { startOfMonth } from "./calendar.ts";
-import { claimCodeIn } from "./claims.ts";
 import { Deadline, stoppable, submitUntilClosed, TooLate } from "./deadline.ts";
-import { isSameDebt } from "./debt.ts";
-import { type Due, duesAt, paymentOfDue } from "./dues.ts";
 
 import { pause, type Trying } from "./failover.ts";
 import type { Member, Signing } from "./member.ts";
 
-import { LooksLikeRent, meaningOfPayment } from "./offers.ts";
+import { LooksLikeRent } from "./offers.ts";
 import { asSearched, isOfVersion1, paymentOfOldRequest } from "./old-requests.ts";
 import { newOpening, type Opening } from "./opening.ts";
-import { isSameName } from "./payment-name.ts";
+import { areOne, beginningOfDebt, type Part, paymentIdOf } from "./payment-id.ts";
+import { planOf } from "./payment-plan.ts";
 import { queries } from "./queries.ts";
 import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
 import { type Entry, meaningOf, type Receipt } from "./receipts.ts";
 import { otherNamesOf, sealTransfer } from "./references.ts";
 import type { ScheduleOperation } from "./schedules.ts";
-import { ActionClosed, type Setback } from "./setback.ts";
+import { ActionClosed, isDenial, type Setback } from "./setback.ts";
 import type { AccountCard } from "./state.ts";
 import { fateOf } from "./statement.ts";
+import { twinOf } from "./twins.ts";
 import { type Collection, type RentOperation, sendVolley } from "./volley.ts";
 import { decode, equal, fromHex, toHex, whole } from "./wire.ts";
 
@@ -89,6 +87,11 @@ export interface Sending {
   readonly besideRent?: boolean;
   /** Leaves a transfer's reference unsealed. Operators can then read it for ever, and so can a payee's program that has no key. */
   readonly isPublic?: boolean;
+  /**
+   * The member has seen what the operation says is paid or held so far, so an equal part before it is no reason to ask. Never say so of
+   * what a program has just read by itself.
+   */
+  readonly isPartSeen?: boolean;
   /** By about then the action has a receipt, or is proved `expired` or `displaced`, or is `NotSent`. See `Member.actWithin`. */
   readonly deadlineMillis?: number;
 }
@@ -101,30 +104,21 @@ export interface Collected<T = Collection> {
 }
 
 const LOOK_AGAIN_MILLIS = 10_000;
+/** It signs anew only if another payer has paid a part of the same invoice meanwhile. */
+const MOST_TURNS = 32;
+const isNewer = (earlier: Paid, after: Paid | undefined) => !after || earlier.position > after.position;
 const SHUT_OUT = { kind: "shut-out" } as const;
 const notSent = (error: unknown) => Promise.reject(new NotSent(error));
 const idOf = (action: Action) => toHex(actionId(action));
 const isDone = ({ fate }: Errand) =>
   fate.kind === "receipted" && fate.entry.receipt.inclusion.outcome.verdict === "done";
 
-/** A payment that names no debt, though its reference may. */
-function byHand(operation: Operation) {
-  if (operation.kind === "transfer" || (operation.kind === "payRequest" && !claimCodeIn(operation.made)))
-    return operation;
-  if (operation.kind !== "payDebt" || operation.debt.kind !== "request") return undefined;
-  return { recipient: operation.debt.creditor, amount: operation.amount, reference: operation.debt.name };
-}
-
 /** What is paid of a debt may have been read anew in between, and the network may have moved. */
 function asksTheSame(stored: Operation, asked: Operation, signer: bigint): boolean {
-  if (stored.kind === "payDebt" && stored.amount === ("amount" in asked ? BigInt(asked.amount) : 0n)) {
-    const { payer, debt } = stored;
-    if (asked.kind === "payDebt") return payer === BigInt(asked.payer) && isSameDebt(debt, asked.debt);
-    if (asked.kind === "transfer" && payer === signer && debt.kind !== "request")
-      return debt.creditor === BigInt(asked.recipient) && isSameName(debt.name, asked.reference ?? "");
-  }
-  const isOlder = stored.kind === "payRequest" && asked.kind === "payDebt" && BigInt(asked.payer) === signer;
-  return equal(Operation.encode(stored), Operation.encode(isOlder ? inVersion3(asked, signer) : asked));
+  const id = paymentIdOf(signer, stored);
+  if (!id) return equal(Operation.encode(stored), Operation.encode(asked));
+  const areOthers = stored.kind === "payDebt" && asked.kind === "payDebt" && !areOne(stored.debt, asked.debt);
+  return !areOthers && id === paymentIdOf(signer, asked);
 }
 
 /**
@@ -187,62 +181,84 @@ export class Outbox {
    */
   async send(asked: Operation, after?: Paid, sending: Looking = {}): Promise<{ readonly settled: Promise<Errand> }> {
     const deadline = sending.deadlineMillis === undefined ? undefined : new Deadline(sending.deadlineMillis);
-    const { settled } = await this.#send(asked, after, sending, deadline);
-    if (!deadline) return { settled };
-    const inTime = async (errand: Errand): Promise<Errand> => {
-      if (errand.fate.kind !== "expired" || !deadline.leavesTimeAfter(errand.action, this.member.client)) return errand;
-      const again = await this.#send(asked, after, sending, deadline).catch((error) => {
-        if (!(error instanceof NotSent)) throw error;
-      });
-      if (!again) return errand;
-      await this.dismiss(errand);
-      return inTime(await again.settled);
+    const { settled, isGuess } = await this.#send(asked, after, sending, deadline);
+    if (!deadline && !isGuess) return { settled };
+    const finish = async (errand: Errand, paid: bigint, turn: number): Promise<Errand> => {
+      const { fate } = errand;
+      const outcome = fate.kind === "receipted" ? fate.entry.receipt.inclusion.outcome : undefined;
+      const told = isGuess && outcome?.verdict === "paid meanwhile" && turn < MOST_TURNS ? outcome.created : undefined;
+      const hasTime = fate.kind === "expired" && deadline?.leavesTimeAfter(errand.action, this.member.client);
+      const again =
+        (told !== undefined || hasTime) &&
+        (await this.#send(asked, after, sending, deadline, told ?? paid).catch((error) => {
+          if (!(error instanceof NotSent)) throw error;
+        }));
+      if (again) {
+        await this.dismiss(errand);
+        return finish(await again.settled, told ?? paid, turn + 1);
+      }
+      if (deadline && (fate.kind === "expired" || fate.kind === "displaced"))
+        await this.#requireNoneCounts(asked, (await this.#receipts.lastPaid(asked, this.member.account)) ?? after);
+      return errand;
     };
-    const ended = settled.then(inTime);
+    const ended = settled.then((errand) => finish(errand, 0n, 1));
     ended.catch(() => {});
     return { settled: ended };
   }
 
-  async #send(asked: Operation, after: Paid | undefined, sending: Looking, deadline: Deadline | undefined) {
-    const { operation, due, draft } = await this.#prepareInTime(asked, after, sending, deadline);
+  /** @param told what the ledger has said is paid of an invoice that was asked for by its code */
+  async #send(asked: Operation, after: Paid | undefined, sending: Looking, deadline?: Deadline, told = 0n) {
+    const preparing = () => this.#prepare(asked, after, sending, told);
+    const { requireNew, isGuess, draft } = await (deadline
+      ? this.#inTime(preparing, deadline, sending, () => this.#requireNoneCounts(asked, after))
+      : preparing());
     const expiry = deadline && this.member.client.time.expiryWithin(deadline.lifeMillis);
     const action = await this.member.signAs(...draft, expiry).catch(notSent);
     // Signing waits for a node, and meanwhile another tab or process may have done the same.
-    await this.store.add(idOf(action), toHex(Action.encode(action)), () => this.#requireNew(operation, after, due));
+    await this.store.add(idOf(action), toHex(Action.encode(action)), requireNew);
     // A refusal stays until it is dismissed. It may have come only now.
     for (const { id } of this.errands.filter(isDone)) this.#forget(id);
-    return { settled: this.#deliver(action) };
+    return { settled: this.#deliver(action), isGuess };
   }
 
-  async #prepareInTime(asked: Operation, after: Paid | undefined, sending: Looking, deadline: Deadline | undefined) {
-    if (!deadline) return this.#prepare(asked, after, sending);
+  async #inTime<T>(preparing: () => Promise<T>, deadline: Deadline, sending: Looking, check: () => Promise<void>) {
     // A last look counts on another device taking the very same number.
     if (!sending.lastLook) this.member.skipSomeNumbers();
-    const preparing = () => this.#prepare(asked, after, sending);
     return deadline.prepare(this.member.client, preparing, this.options.signal).catch(async (error) => {
       if (!(error instanceof TooLate)) throw error;
-      // "Nothing was sent" must not hide an equal payment that is done, or may yet be.
-      await this.#requireNew(asked, after);
+      await check();
       throw new NotSent(error);
     });
   }
 
-  async #prepare(asked: Operation, after: Paid | undefined, { besideRent, isPublic, lastLook }: Looking) {
+  async #prepare(asked: Operation, after: Paid | undefined, sending: Looking, told: bigint) {
+    const { besideRent, isPublic, isPartSeen, lastLook } = sending;
+    const { client, account } = this.member;
     const operation =
       asked.kind === "payDebt" ? await this.member.asUnderstood(asked, this.options).catch(notSent) : asked;
     await this.#requireNotWaiting(operation);
-    const due = await this.#debtMeant(operation, besideRent).catch(async (error) => {
+    const plan = await planOf(client, account, operation, { besideRent, told }, this.options).catch(async (error) => {
       await this.#requireNew(operation, after);
       throw error instanceof LooksLikeRent ? error : new NotSent(error);
     });
-    await this.#requireNew(operation, after, due);
-    const plain =
-      due && "amount" in operation
-        ? paymentOfDue(due, whole(operation.amount))
-        : await this.#searched(operation, after);
+    // The ledger refuses the repeat of one that says how things stand.
+    const isStated = isPartSeen && (operation.kind === "payDebt" || operation.kind === "settleEscrow");
+    const requireNew = () =>
+      isStated ? this.#requireNotWaiting(operation) : this.#requireNew(operation, after, plan.part);
+    await requireNew();
+    const twin =
+      plan.part && !isPartSeen
+        ? await twinOf(client, plan.payer, plan.part, this.options).catch((error) =>
+            // A bookkeeper has read no part either, so the ledger holds it to what it says.
+            plan.payer !== account && isDenial(error) ? undefined : notSent(error),
+          )
+        : undefined;
+    if (twin && isNewer(twin, after)) throw new AlreadyPaid({ position: twin.position, time: twin.time });
+    const plain = plan.toSign === operation ? await this.#searched(operation, after) : plan.toSign;
     for (const action of this.stored()) this.member.reserve(action);
     const signed = isPublic ? plain : await this.#sealedUnlessAName(plain).catch(notSent);
-    return { operation, due, draft: await this.member.draft(signed, { ...this.options, lastLook }).catch(notSent) };
+    const draft = await this.member.draft(signed, { ...this.options, lastLook }).catch(notSent);
+    return { requireNew, isGuess: plan.isGuess, draft };
   }
 
   /**
@@ -308,18 +324,6 @@ export class Outbox {
     return sealTransfer(this.member, operation, opening, otherNames, this.options);
   }
 
-  /** The one debt that a transfer's reference names. It throws if the payer should choose one. */
-  async #debtMeant(operation: Operation, besideRent = false): Promise<Due | undefined> {
-    const { client, account } = this.member;
-    const payment = operation.kind === "payDebt" && whole(operation.payer) !== account ? undefined : byHand(operation);
-    if (!payment || (besideRent && (operation.kind !== "transfer" || !payment.reference))) return undefined;
-    const payable = await duesAt(client, account, whole(payment.recipient), this.options).payable();
-    const meaning = meaningOfPayment(payable, { ...payment, amount: whole(payment.amount) });
-    if (meaning.kind === "ask" && !besideRent) throw new LooksLikeRent(meaning.offers);
-    const isNamed = meaning.kind === "debt" && operation.kind === "transfer" && (client.verifier.version ?? 0n) >= 4n;
-    return isNamed ? meaning.due : undefined;
-  }
-
   /** For a request that version 1 may have paid, of which only the statement tells. */
   async #searched(operation: Operation, after: Paid | undefined): Promise<Operation> {
     const { client, account } = this.member;
@@ -333,12 +337,21 @@ export class Outbox {
     return isOfVersion1(whole(request.made), client.verifier) ? { ...operation, searched: true } : operation;
   }
 
-  /** @param due what a transfer would pay. An equal payment from before that month began was for another */
-  async #requireNew(operation: Operation, after: Paid | undefined, due?: Due): Promise<void> {
+  /** @param part what it would pay. An equal payment by name from before that month began was for another */
+  async #requireNew(operation: Operation, after: Paid | undefined, part?: Part): Promise<void> {
     await this.#requireNotWaiting(operation);
-    const since = due?.month === undefined ? 0n : startOfMonth(due.month);
+    const since = part?.isByName ? beginningOfDebt(part.debt) : 0n;
     const earlier = await this.#receipts.lastPaid(operation, this.member.account);
-    if (earlier && earlier.time >= since && earlier.position !== after?.position) throw new AlreadyPaid(earlier);
+    if (earlier && earlier.time >= since && isNewer(earlier, after)) throw new AlreadyPaid(earlier);
+  }
+
+  /** "Not sent" or "expired" must not hide an equal payment that is done, or may yet be. */
+  async #requireNoneCounts(operation: Operation, after: Paid | undefined): Promise<void> {
+    await this.#requireNotWaiting(operation);
+    const earlier = await this.#receipts.lastDone(operation, this.member.account);
+    if (earlier && isNewer(earlier, after)) throw new AlreadyPaid(earlier);
+    const approval = await this.#receipts.approvalOf(operation, this.member.account);
+    if (approval) throw new AlreadyWaiting(approval);
   }
 
   async #requireNotWaiting(operation: Operation): Promise<void> {

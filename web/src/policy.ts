@@ -221,6 +221,7 @@ export class Failover implements Itinerary {
   #lacksNodes = false;
   /** An attempt that was still counted on has failed, and is replaced without waiting for the other. */
   #isOneShort = false;
+  #mostAsked = 0;
   #failures = 0;
   #silences = 0;
   #stalls = 0;
@@ -363,7 +364,9 @@ export class Failover implements Itinerary {
 
   #open(node: number, now: number): number {
     const patience = floor((this.policy.acknowledgementMillis(node, now) * (2 + this.#silences ** 2)) / 2);
-    const count = (this.#attempts.get(node)?.count ?? 0) + 1;
+    // One that was long open while others kept failing must not take all turns until it has been asked as often.
+    const count = max((this.#attempts.get(node)?.count ?? 0) + 1, this.#mostAsked);
+    this.#mostAsked = count;
     this.#attempts.set(node, { count, sent: now, until: now + patience, isOpen: true });
     return node;
   }

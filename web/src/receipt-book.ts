@@ -1,6 +1,6 @@
 /** What an outbox remembers of the actions that were done. */
 
-import { Operation } from "./actions.ts";
+import { Action, Operation } from "./actions.ts";
 import { CertifiedHeader } from "./blocks.ts";
 import { inVersion3, paymentOf } from "./book.ts";
 import { claimCodeIn } from "./claims.ts";
@@ -8,6 +8,7 @@ import type { Client } from "./client.ts";
 import { labelledHash } from "./crypto.ts";
 import { pause } from "./failover.ts";
 import { commitmentOf, Opening } from "./opening.ts";
+import { asAsked, paymentIdOf } from "./payment-id.ts";
 import { foldName } from "./payment-name.ts";
 import { Entry, meaningOf, Receipt } from "./receipts.ts";
 import { decode, fromHex, toHex } from "./wire.ts";
@@ -38,9 +39,14 @@ export class ReceiptBook {
 
   async file(entry: Entry): Promise<void> {
     const { inclusion, block } = entry.receipt;
-    const operation = meaningOf(entry.action.operation, await this.openingOf(entry.action.operation));
+    const { signer, operation: signed } = entry.action;
+    const operation = asAsked(meaningOf(signed, await this.openingOf(signed)), signer);
+    const own = ownNameOf(operation, signer);
+    if (own && inclusion.outcome.verdict === "approved")
+      await this.notes.updateNote(`approved ${own}`, () => toHex(Action.encode(entry.action)));
     if (inclusion.outcome.verdict !== "done") return;
-    for (const name of namesOf(operation, entry.action.signer)) {
+    const byName = operation.kind === "payDebt" && addsUp(operation) ? paymentIdOf(signer, operation) : undefined;
+    for (const name of [own, byName].filter((each) => each !== undefined)) {
       const paid = `${inclusion.position} ${block.header.time} ${toHex(CertifiedHeader.encode(block))}`;
       // By time, since positions are used again after a rescue.
       await this.notes.updateNote(name, (before) =>
@@ -65,13 +71,26 @@ export class ReceiptBook {
     return note ? decode(Opening, fromHex(note)) : undefined;
   }
 
-  async lastPaid(operation: Operation, signer = -1n): Promise<Paid | undefined> {
-    const own = await this.#paidUnder(namesOf(operation, signer)[0]);
-    const asPart =
-      operation.kind === "transfer" && operation.reference
-        ? await this.#paidUnder(nameByHand(operation.recipient, operation.amount, operation.reference))
-        : undefined;
-    return asPart && (!own || asPart.time > own.time) ? asPart : own;
+  /** Of those that the ledger cannot tell from their repeats. */
+  async lastPaid(operation: Operation, signer: bigint): Promise<Paid | undefined> {
+    return addsUp(operation) ? this.lastDone(operation, signer) : undefined;
+  }
+
+  /** Of any payment. */
+  async lastDone(operation: Operation, signer: bigint): Promise<Paid | undefined> {
+    let last: Paid | undefined;
+    for (const name of [ownNameOf(operation, signer), ...olderNamesOf(operation, signer)]) {
+      const paid = await this.#paidUnder(name);
+      if (paid && (!last || paid.position > last.position)) last = paid;
+    }
+    return last;
+  }
+
+  /** An officer's, which may yet lead to that payment. */
+  async approvalOf(operation: Operation, signer: bigint): Promise<Action | undefined> {
+    const own = ownNameOf(operation, signer);
+    const note = own && (await this.notes.note(`approved ${own}`));
+    return note ? decode(Action, fromHex(note)) : undefined;
   }
 
   async #paidUnder(name: string | undefined): Promise<Paid | undefined> {
@@ -149,28 +168,35 @@ export class ReceiptBook {
 /** The ledger cannot tell such a payment's repeat from another. */
 const addsUp = (operation: Operation) =>
   operation.kind === "transfer" ||
+  operation.kind === "settleEscrow" ||
+  (operation.kind === "payDebt" && operation.debt.kind !== "request") ||
   (operation.kind === "writeRecords" &&
     operation.fee !== undefined &&
     !operation.writes.some(({ kind }) => kind === "put")) ||
   (operation.kind === "payRequest" && claimCodeIn(operation.made) !== undefined);
 const nameOf = (operation: Operation) => toHex(Operation.encode(operation));
 
-/**
- * Under which a payment is remembered, its own name first. A program that is run again reads a debt anew, and would pay an equal part on top of
- * its first. So a part is known without what was paid before it, and as the transfer that it may have been asked for as.
- */
-function namesOf(operation: Operation, signer: bigint): string[] {
-  if (operation.kind !== "payDebt") return addsUp(operation) ? [nameOf(operation)] : [];
-  const { payer, debt, amount } = operation;
-  if (debt.kind === "request" || BigInt(payer) !== signer) return [];
-  // Version 3 has left its notes in its own form, which names no month.
-  const part = debt.kind === "month" ? paymentOf(payer, debt, 0n, amount) : inVersion3(operation, signer);
-  return [nameOf(part), nameByHand(debt.creditor, amount, debt.name)];
+/** Its identity, and which of the debts with that name it pays. One that the ledger pays once for its terms is kept apart from a transfer. */
+function ownNameOf(operation: Operation, signer: bigint): string | undefined {
+  const id = paymentIdOf(signer, operation);
+  if (!id) return addsUp(operation) ? nameOf(operation) : undefined;
+  if (operation.kind !== "payDebt") return addsUp(operation) ? id : `${id} terms`;
+  const { debt } = operation;
+  const which = debt.kind === "month" ? debt.month : debt.kind === "request" ? debt.made : "";
+  return `${id} ${debt.kind} ${debt.kind === "invoice" ? debt.debtor : which}`;
 }
 
-/** However it is spelt. */
-const nameByHand = (creditor: bigint, amount: bigint, name: string) =>
-  `by-hand ${creditor} ${amount} ${foldName(name)}`;
+/** Up to version 4, a note was named by the operation as it was spelt. A store cannot list its notes, so they stay where they are. */
+function olderNamesOf(operation: Operation, signer: bigint): string[] {
+  if (!addsUp(operation)) return [];
+  if (operation.kind === "transfer" || operation.kind === "payRequest") {
+    const { recipient, amount, reference = "" } = operation;
+    return [nameOf(operation), `by-hand ${recipient} ${amount} ${foldName(reference)}`];
+  }
+  if (operation.kind !== "payDebt" || BigInt(operation.payer) !== signer) return [];
+  const { payer, debt, amount } = operation;
+  return [nameOf(debt.kind === "month" ? paymentOf(payer, debt, 0n, amount) : inVersion3(operation, signer))];
+}
 
 const wordsOf = (note = "") => note.split(" ").filter(Boolean);
 

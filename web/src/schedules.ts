@@ -171,26 +171,29 @@ export class Schedules {
 
   /**
    * What anybody can do now: batches to send, lapsed schedules to clear away, and its own lapsed credits to return. `stuck` are those that are due and
-   * approved, but that the account cannot pay in full just now.
+   * approved, but that the account cannot pay in full just now. Send the operations in their order, as an outbox does.
+   * @param isRefused the schedules whose sending the ledger has just refused. No credits are kept for those
    */
-  async due(): Promise<{ operations: ScheduleOperation[]; stuck: OpenSchedule[] }> {
+  async due(isRefused = (_: Schedule) => false): Promise<{ operations: ScheduleOperation[]; stuck: OpenSchedule[] }> {
     const { account } = this.lists;
     const { value: own, time } = await this.lists.own();
     const [today, access] = [utcDayAt(time), own && accessOf(own, time)];
     const lapsed = (await this.escrows()).filter(({ payer, terms }) => payer === account && terms.lastDay < today);
     const operations: ScheduleOperation[] = lapsed.map((escrow) => payOut(account, escrow, "return"));
     const stuck = [];
-    let funds = own && access && !own.frozen && !isLocked(access) ? spendable(own) : 0n;
+    const funds = own && access && !own.frozen && !isLocked(access) ? spendable(own) : 0n;
+    let unreserved = funds;
     for (const schedule of (await this.all()).sort((one, other) => Number(one.firstDay - other.firstDay))) {
       const isApproved = isScheduleApproved(schedule, access);
       if (schedule.lastDay < today && (isApproved || schedule.owner === account)) {
         operations.push({ kind: "cancelSchedule", account, schedule });
       } else if (isApproved && schedule.firstDay <= today) {
         const open = await this.open(schedule);
-        if (open.isWhole && open.credits <= funds) {
+        // An earlier one may be refused, so only a long one, which could end half paid, counts on its being paid.
+        if (open.isWhole && open.credits <= (schedule.legs.length > 0 ? funds : unreserved)) {
           operations.push(...sendingsOf(open));
           // One with other payers may still wait for them, and must not keep the funds from the rest.
-          if (payersOf(schedule).length === 1) funds -= open.credits;
+          if (payersOf(schedule).length === 1 && !isRefused(schedule)) unreserved -= open.credits;
         } else if (open.unpaid.length > 0) stuck.push(open);
       }
     }

@@ -53,7 +53,7 @@ export function statementProof(verifier: Verifier, { account, period, grounds }:
 }
 
 /** No line is left out up to `position`. */
-export type CheckedStatement = Statement & { readonly position: bigint };
+export type CheckedStatement = Statement & Pick<ProvedStatement, "isFinal"> & { readonly position: bigint };
 
 export async function checkStatementProof(verifier: Verifier, file: Uint8Array): Promise<CheckedStatement> {
   const reader = new Reader(file);
@@ -84,7 +84,14 @@ export async function checkStatementProof(verifier: Verifier, file: Uint8Array):
   }
   const found = within(period, rows, value.balance);
   const shown = opened(found.rows, openingsOf(found.rows, reader));
-  return { account, unit: genesis.unit ?? Unit.CREDITS, position, ...found, rows: shown };
+  return {
+    account,
+    unit: genesis.unit ?? Unit.CREDITS,
+    position,
+    isFinal: time >= period.until,
+    ...found,
+    rows: shown,
+  };
 }
 
 function openingsOf(rows: readonly StatementRow[], reader: Reader): Map<bigint, Opening> {

@@ -3,7 +3,9 @@ import type { Action, Operation } from "./actions.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
 import type { Receipt } from "./receipts.ts";
+import { Schedule } from "./schedule.ts";
 import type { ActionClosed } from "./setback.ts";
+import { toHex } from "./wire.ts";
 
 /** A browser has only six exchanges under way, and each costs the check of a certificate. */
 const [EXCHANGES, ACTIONS_PER_EXCHANGE, BATCHES_PER_EXCHANGE] = [4, 250, 8];
@@ -12,7 +14,16 @@ export type Collection = Operation & { kind: "collect" };
 
 export type RentOperation = Operation & { kind: "changeRent" };
 
-const monthOf = (operation: Operation) => (operation.kind === "collect" ? operation.month : undefined);
+/** None is sent before those of the turn before have their answers. A payer who has enough for one month or schedule pays the first. */
+function turnsOf<T extends Operation>(all: readonly T[]): T[][] {
+  const turns = new Map<string, T[]>();
+  const monthOf = (each: Operation) => Number((each.kind === "collect" ? each.month : undefined) ?? -1);
+  for (const each of [...all].sort((one, other) => monthOf(one) - monthOf(other))) {
+    const turn = each.kind === "sendSchedule" ? toHex(Schedule.encode(each.schedule)) : `${monthOf(each)}`;
+    if (!turns.get(turn)?.push(each)) turns.set(turn, [each]);
+  }
+  return [...turns.values()];
+}
 
 export async function sendVolley<T extends Operation>(
   member: Member,
@@ -21,9 +32,7 @@ export async function sendVolley<T extends Operation>(
   trying: Trying,
 ): Promise<void> {
   let number = await member.takeNumbers(all.length, trying);
-  // A payer who has enough for one month pays the older.
-  for (const month of [...new Set(all.map(monthOf))].sort((one, other) => Number(one) - Number(other))) {
-    const queue = all.filter((rent) => monthOf(rent) === month);
+  for (const queue of turnsOf(all)) {
     const lane = async () => {
       while (queue.length > 0) {
         const rents = queue.splice(0, "batch" in (queue[0] as T) ? BATCHES_PER_EXCHANGE : ACTIONS_PER_EXCHANGE);

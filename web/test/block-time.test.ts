@@ -20,3 +20,14 @@ test("an old block is taken for the present only if it has kept pace with the on
   assert.equal(isFreshAfter(60_000, old + 9_000n), false);
   assert.equal(isFreshAfter(0, BigInt(Date.now())), true);
 });
+
+test("two stalled nodes that are a block apart do not pass for a running network", () => {
+  const time = new BlockTime(async () => {});
+  const [one, other, old] = [{}, {}, BigInt(Date.now() - 3_600_000)];
+  time.saw(old, one);
+  time.saw(old + 1_000n, other);
+  assert.equal(time.isFresh, false);
+
+  time.saw(old + 1_100n, one);
+  assert.equal(time.isFresh, true);
+});

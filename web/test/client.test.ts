@@ -295,6 +295,34 @@ test("a node that drips old entries of a feed is left", async (context) => {
   assert.equal(hasHungUp, true);
 });
 
+test("a node that gets through old blocks quickly is not left, though it brings no entry", async (context) => {
+  const server = createServer().listen(0, "127.0.0.1").unref();
+  after(() => server.closeAllConnections());
+  await once(server, "listening");
+  const nodes = [`127.0.0.1:${(server.address() as AddressInfo).port}`];
+  const client = new Client({ network: toHex(coops.network), nodes });
+  await client.verifier.learnGenesis(coops.genesis);
+  const fetching = context.mock.method(globalThis, "fetch");
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  clock += 3_600_000;
+  const stop = new AbortController();
+  const entries = feed(client, 9_998n, { signal: stop.signal });
+  const blockAt = (height: bigint) =>
+    event({ proof: toHex(CertifiedHeader.encode(coops.certify(coops.header({ height })))) });
+
+  const first = entries.next();
+  const [, response] = await once(server, "request");
+  context.mock.timers.tick(15_000);
+  // The entry only shows the test that the blocks have been read. It is too old to count.
+  response.write(blockAt(1n) + blockAt(2_000n) + feedOfOne);
+  await first;
+  context.mock.timers.tick(15_000);
+
+  const hasHungUp = fetching.mock.calls[0]?.arguments[1]?.signal?.aborted;
+  stop.abort();
+  assert.equal(hasHungUp, false);
+});
+
 test("equal payments that are signed at once with one number are not one action", async () => {
   const { client } = await clientOf(account("value"));
   const sign = () => new Member(client, 0n, KEY).signAs(7n, open.operation);

@@ -8,6 +8,7 @@ test("a transfer whose note a full disk refused is not paid again", async () => 
   const [actions, notes] = [new Map<string, string>(), new Map<string, string>()];
   let [isFull, signings] = [true, 0];
   const member = {
+    account: 7n,
     reserve: () => {},
     draft: async (operation: Operation) => [0n, operation],
     signAs: (_: bigint, operation: Operation) => {

@@ -24,3 +24,24 @@ test("the failover policy decides as the Java library's does", () => {
     assert.equal(`ask [${asked}], due ${request.dueAt() === Infinity ? "never" : request.dueAt()}`, decision, line);
   }
 });
+
+test("a node that kept failing while the others stalled soon gets its turn again", () => {
+  const request = new FailoverPolicy(4, 4, LEAST_PATIENCE_MILLIS, 1).begin("action", 0, 0);
+  let now = 0;
+  for (; now < 60_000; now = request.dueAt()) {
+    for (const node of request.poll(now)) {
+      if (node === 0) request.failed(node, 0, now);
+      else request.acknowledged(node, now);
+    }
+  }
+  for (const node of [1, 2, 3]) request.failed(node, 0, now);
+
+  const asked: number[] = [];
+  for (; !asked.includes(0); now = Math.max(now, request.dueAt())) {
+    for (const node of request.poll(now)) {
+      asked.push(node);
+      request.failed(node, 0, now);
+    }
+  }
+  assert.ok(asked.length <= 7, `it asked ${asked}`);
+});

@@ -113,6 +113,7 @@ function StatementFinding({ statement }: { statement: CheckedStatement }) {
       <p>
         Account {accountName(account)} had {credits(opening)} at {when(period.from)}, and {credits(closing)} at{" "}
         {when(period.until)}. No line is left out, up to position {figure(position)}.
+        {!statement.isFinal && " A later position may still have been dated in its last millisecond."}
       </p>
       <p>That says nothing of a CSV or OFX file that came with it. The proved lines are here:</p>
       <Form

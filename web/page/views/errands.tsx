@@ -138,7 +138,9 @@ function SendAsSearched({ session, errand }: { session: Session; errand: Errand 
     says: ["Go on only if you have searched the statement, and it does not show this. Otherwise it is done twice."],
     button: "It is not there",
     act: () =>
-      session.outbox.send(operation, undefined, { besideRent: true }).then(() => session.outbox.dismiss(errand)),
+      session.outbox
+        .send(operation, undefined, { besideRent: true, isPartSeen: true })
+        .then(() => session.outbox.dismiss(errand)),
   });
   return <ConfirmedForm button="I have looked" quiet review={review} />;
 }

@@ -76,7 +76,7 @@ async function questionOf(
       "If your allowance covers it, or yours is the last approval that it needs, it is paid at once and cannot be taken back.",
     ],
     button: "Yes, pay it",
-    act: () => session.outbox.send(operation()),
+    act: () => session.outbox.send(operation(), undefined, { isPartSeen: true }),
   };
 }
 

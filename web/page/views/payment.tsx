@@ -117,7 +117,7 @@ export async function reviewOthersInvoice(
   if (own.access.board.areOfficers) throw new RangeError(ONLY_APPROVED);
   const note = "This is an invoice that others may pay too. The ledger refuses more than is left of it.";
   return questionOf(own, payee, amount, {
-    ...(await planPart(session, paymentOf(own.account, debt, paid, amount))),
+    ...planPart(paymentOf(own.account, debt, paid, amount)),
     note,
   });
 }
@@ -169,6 +169,8 @@ async function send({ outbox, contacts }: Session, payee: Payee, plan: Plan): Pr
   await outbox.send(plan.operation, plan.after, {
     besideRent: true,
     isPublic: !plan.isSealed,
+    // The member has been shown what is paid, and warned of any equal payment.
+    isPartSeen: true,
     lastLook: plan.lastLook,
   });
   if (payee.card) contacts.keep(payee.account, payee.card);
@@ -183,15 +185,10 @@ async function planDue({ session, account, access }: Governed, due: Due, amount:
   if (collection && (access.board.areOfficers || !hasDebts))
     return { operation: collection, reference: due.name, note };
   if (access.board.areOfficers) throw new RangeError(ONLY_APPROVED);
-  return { ...(await planPart(session, paymentOf(account, debtOf(due), due.paid, amount))), note };
+  return { ...planPart(paymentOf(account, debtOf(due), due.paid, amount)), note };
 }
 
-/** The member has been shown what is paid, so an equal part before it needs no warning. */
-const planPart = async ({ outbox }: Session, operation: PayDebt): Promise<Plan> => ({
-  operation,
-  reference: operation.debt.name,
-  after: await outbox.lastPaid(operation),
-});
+const planPart = (operation: PayDebt): Plan => ({ operation, reference: operation.debt.name });
 
 const recentLines = (own: Governed) => own.session.linesSince(own, own.time - SEARCHED_MILLIS, SEARCHED_LINES);
 

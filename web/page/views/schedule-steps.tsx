@@ -155,5 +155,5 @@ export const reviewPayout = (session: Session, account: bigint, payout: Payout):
     account !== session.account && `You act for ${accountName(account)}, so it needs the officers' quorum.`,
   ],
   button: payout.releases ? "Yes, release it" : "Yes, return it",
-  act: () => session.outbox.send({ kind: "settleEscrow", account, payout }),
+  act: () => session.outbox.send({ kind: "settleEscrow", account, payout }, undefined, { isPartSeen: true }),
 });

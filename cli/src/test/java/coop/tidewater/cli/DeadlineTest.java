@@ -189,6 +189,47 @@ class DeadlineTest {
     }
 
     @Test
+    void norIfTwoStalledNodesAreABlockApart() throws InterruptedException {
+        try (var one = stalledAtItsFirstAnswer();
+                var other = stalledAtItsFirstAnswer();
+                LedgerClient first = clientOf(one);
+                LedgerClient second = clientOf(other);
+                LedgerClient honest = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD);
+                LedgerClient client = LedgerClient.of(
+                        network.wallet().network().id(),
+                        List.of(
+                                first.nodes().getFirst().endpoint(),
+                                second.nodes().getFirst().endpoint()),
+                        Patience.STANDARD.givingUpAfter(Duration.ofSeconds(5)))) {
+            var nobody = new Query.OfCard(1L << 40);
+            long millis = first.readNewest(nobody).join().block().timeMillis();
+            while (honest.readNewest(nobody).join().block().timeMillis() <= millis) {
+                Thread.sleep(50);
+            }
+            second.readNewest(nobody).join();
+            Thread.sleep(5_000);
+
+            var carol = new Member(
+                    network.wallet().network().id(),
+                    2,
+                    network.wallet().key("carol").secret(),
+                    0);
+            assertThat(client.act(carol, PAYMENT, inSeconds(4)).join()).isEqualTo(Ending.Never.UNSENT);
+            assertThat(heard).isEmpty();
+        }
+    }
+
+    private FalseNode stalledAtItsFirstAnswer() {
+        var last = new CopyOnWriteArrayList<byte[]>();
+        return new FalseNode(asked -> {
+            if (last.isEmpty()) {
+                last.add(network.ask(asked));
+            }
+            return note(asked) ? new byte[0] : last.getFirst();
+        });
+    }
+
+    @Test
     void theCommandExitsWith3OnlyForADefiniteNo() {
         var terminal = new Terminal(network.folder);
         String pay = "pay bob 7 --as alice --deadline ";

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every payment says what it pays, so the command neither pays twice nor raises a false alarm. */
 @Timeout(300)
@@ -118,6 +119,19 @@ class NamedPaymentsTest {
                 .isZero();
 
         assertThat(network.fails(link)).contains("your statement shows");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "v5-payments-that-name-nothing: n-4, a transfer does not say what its signer has seen",
+            withExceptions = AssertionError.class)
+    void norIfBothAreSignedAtOnceAndOneDeviceHasSignedSomethingElse() throws IOException {
+        String link = paying(request("Eggs", 12, 0), 12);
+        Files.writeString(folder.resolve("signed"), signedOnThePhone("pay 1-95 12 --reference Eggs --as alice"));
+        network.succeeds(link);
+        onThePhone("send @signed");
+
+        assertThat(onThePhone("balance alice").output()).contains("has 988 credits");
     }
 
     @Test

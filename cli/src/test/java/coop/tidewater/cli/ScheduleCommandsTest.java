@@ -3,11 +3,13 @@ package coop.tidewater.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.client.AccountName;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +19,28 @@ import org.junit.jupiter.api.io.TempDir;
 class ScheduleCommandsTest {
     private static final LocalDate PAYDAY =
             YearMonth.now(ZoneOffset.UTC).plusMonths(2).atDay(1);
+
+    @Test
+    void aRefusedScheduleKeepsNoCreditsFromLaterOnes(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            LocalDate today = LocalDate.now(ZoneOffset.UTC);
+            network.succeeds("pay steward 990 --as alice");
+            network.succeeds("claim invoice alice No.7 300 --as carol");
+            Files.writeString(folder.resolve("supplier.csv"), "account,credits,reference\n2-92,300,No.7\n");
+            Files.writeString(folder.resolve("short.csv"), "account,credits\n1-95,200\n");
+            Files.writeString(folder.resolve("long.csv"), "account,credits\n" + "1-95,2\n".repeat(70));
+            network.fails("schedule add @supplier.csv --run Supplier --as alice");
+            for (String name : List.of("short", "long")) {
+                network.fails(
+                        "schedule add @%s.csv --run %s --on %s --as-well --as alice".formatted(name, name, today));
+            }
+            network.succeeds("pay alice 690 --as steward");
+            network.succeeds("claim pay carol No.7 300 --as alice");
+
+            assertThat(network.fails("schedule send --as alice")).doesNotContain("cannot pay 200", "cannot pay 140");
+            assertThat(network.succeeds("balance bob")).contains("has 1,340 credits");
+        }
+    }
 
     @Test
     void aMirrorSendsWhatHasFallenDueOnceAndItsBooksAddUp(@TempDir Path folder) throws Exception {

@@ -25,6 +25,7 @@ import coop.tidewater.node.config.NodeFolder;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.PaymentRun;
 import coop.tidewater.protocol.api.Frame;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
@@ -63,6 +64,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Networks that version 1 left at any moment are carried over as {@code commons up} does it, and then run. */
 @Tag("long")
@@ -233,6 +235,20 @@ class Version1NetworksTest {
         commons("pay @others.csv --run others --as alice");
         commons("pay @bills.csv --run bills(checked) --as alice");
         assertThat(balanceOf("bob")).isEqualTo(bob + 49 + 50);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "v5-payments-that-name-nothing: n-108, the ledger knows nothing of version 1's transfers",
+            withExceptions = AssertionError.class)
+    void norByABatchThatAProgramSignsItself() throws Exception {
+        resume(Moment.STOPPED);
+        long bob = balanceOf("bob");
+        Member alice = client.member(0, old.wallet().key("alice").secret()).join();
+        var run = new PaymentRun("bills", List.of(new Operation.Transfer(1, 25, "Eggs")));
+        client.submit(alice.sign(run.batch(0))).join();
+
+        assertThat(balanceOf("bob")).isEqualTo(bob);
     }
 
     @Test

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Networks that version 3 left at any moment run on, and reach the newest version. migrate/fixtures/README.md says what each holds. */
 @Tag("long")
@@ -94,6 +95,17 @@ class Version3NetworksTest extends StoredNetworks {
         assertThat(commons("pay dana 6 --reference Half-approved --from farm --as bob"))
                 .contains("done");
         assertThat(commons("claim list carol")).doesNotContain("Offered", "Raffle", "Parts");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "v5-payments-that-name-nothing: n-109, version 3 kept an ended refund only in the customer's tree",
+            withExceptions = AssertionError.class)
+    void aSellerSeesTheRefundThatTheyHavePaid() throws Exception {
+        unpack(Moment.STOPPED);
+        resume();
+
+        assertThat(commons("claim list carol --settled")).contains("the refund \"Paid\"");
     }
 
     @Test

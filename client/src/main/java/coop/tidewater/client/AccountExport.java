@@ -64,7 +64,7 @@ public record AccountExport(
 
     /** What it has signed beside its own payments, the newest first. They are fetched as the stream is read. */
     public Stream<Signed> otherActions(LedgerClient client) {
-        return Statement.of(client, number, Statement.Period.ALL, record)
+        return Statement.asOf(client, number, 0, record)
                 .unopenedEntries()
                 .map(Statement.Entry::line)
                 .filter(line -> line.number() != StatementLine.NOT_SIGNED)

@@ -30,8 +30,4 @@ public final class ActionClosedException extends LedgerException {
     public long position() {
         return block.position();
     }
-
-    BlockHeader block() {
-        return block;
-    }
 }

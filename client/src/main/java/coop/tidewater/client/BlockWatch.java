@@ -17,6 +17,11 @@ final class BlockWatch {
     private static final long TURN_IN_A_STALL_MILLIS = 500;
     private static final long STALL_AFTER_MILLIS = 5_000;
 
+    /** Only a node's own progress shows a device with a wrong clock that time runs. So of many nodes, a few are asked again and again. */
+    private static final int GROUP = 8;
+
+    private static final int TURNS_PER_GROUP = 32;
+
     private record Waiter(long blockMillis, CompletableFuture<Boolean> passed) {}
 
     private final LedgerClock clock;
@@ -56,7 +61,7 @@ final class BlockWatch {
             boolean isStalled = Attempts.nowMillis() - newestWaiterMillis > STALL_AFTER_MILLIS;
             var _ = thread.schedule(
                     this::takeTurn, isStalled ? TURN_IN_A_STALL_MILLIS : TURN_MILLIS, TimeUnit.MILLISECONDS);
-            var _ = look.apply(turn++).thenRun(this::release);
+            var _ = look.apply(turn / TURNS_PER_GROUP * GROUP + turn++ % GROUP).thenRun(this::release);
         }
     }
 

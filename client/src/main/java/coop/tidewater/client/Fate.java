@@ -44,7 +44,7 @@ public sealed interface Fate {
             user = Optional.of(client.entryOf(action.signer(), action.number()).join());
         } catch (CompletionException notFoundInTime) {
             var signer = new Reading<>(now.value().map(NumberedAccount::account), now.block());
-            user = search(Statement.of(client, action.signer(), Statement.Period.ALL, signer), action.number())
+            user = search(Statement.asOf(client, action.signer(), 0, signer), action.number())
                     .map(position -> client.entryAt(position).join());
         }
         return user.<Fate>map(entry -> entry.receipt().actionId().equals(action.id())

@@ -60,7 +60,6 @@ final class FateSearch {
             if (failure == null) {
                 result.complete(new Fate.Applied(receipt));
             } else if (failure instanceof ActionClosedException closed) {
-                client.clock().saw(closed.block());
                 if (closed.standing() == Standing.EXPIRED) {
                     result.complete(new Fate.Lapsed());
                 }

@@ -6,6 +6,9 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.HistoryId;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -34,9 +37,17 @@ public final class LedgerClock {
     /**
      * The newest block's time, and the elapsed time at which it was first seen.
      *
-     * @param wasCurrent its time agreed with the device's clock, or with the sighting before. A stalled network's last block does neither
+     * @param wasCurrent its time agreed with the device's clock, with a current sighting before it, or with the one before at the same node.
+     *     A stalled network's last blocks do none of that, even where its nodes are a block apart
      */
-    private record Sighting(long blockMillis, long seenMillis, boolean wasCurrent) {}
+    private record Sighting(long blockMillis, long seenMillis, boolean wasCurrent) {
+        boolean isKeptPaceWithBy(long laterMillis) {
+            return laterMillis > blockMillis
+                    && Math.abs(laterMillis - blockMillis - (Attempts.nowMillis() - seenMillis)) < MOST_LAG_MILLIS;
+        }
+    }
+
+    private final Map<Endpoint, Sighting> byNode = new HashMap<>();
 
     private volatile Sighting newest = new Sighting(0, Attempts.nowMillis(), false);
 
@@ -56,11 +67,19 @@ public final class LedgerClock {
         return new LedgerClock(() -> HistoryId.after(restart));
     }
 
-    synchronized void saw(BlockHeader block) {
-        if (block.timeMillis() > newest.blockMillis) {
-            boolean isCurrent = Math.abs(block.timeMillis() - System.currentTimeMillis()) < MOST_LAG_MILLIS
-                    || Math.abs(block.timeMillis() - estimateMillis()) < MOST_LAG_MILLIS;
-            newest = new Sighting(block.timeMillis(), Attempts.nowMillis(), isCurrent);
+    /** @param node the one that has just shown it, if any has */
+    synchronized void saw(BlockHeader block, Optional<Endpoint> node) {
+        long millis = block.timeMillis();
+        Optional<Sighting> before = node.map(byNode::get);
+        boolean hasRun = before.filter(own -> own.isKeptPaceWithBy(millis)).isPresent();
+        if (node.isPresent() && millis > before.map(Sighting::blockMillis).orElse(0L)) {
+            byNode.put(node.get(), new Sighting(millis, Attempts.nowMillis(), hasRun));
+        }
+        if (millis > newest.blockMillis) {
+            boolean isCurrent = hasRun
+                    || Math.abs(millis - System.currentTimeMillis()) < MOST_LAG_MILLIS
+                    || (newest.wasCurrent && newest.isKeptPaceWithBy(millis));
+            newest = new Sighting(millis, Attempts.nowMillis(), isCurrent);
         }
     }
 

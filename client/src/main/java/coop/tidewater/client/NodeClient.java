@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ public final class NodeClient implements AutoCloseable {
     private final AtomicLong connectionsOpened = new AtomicLong();
     private @Nullable Connection connection;
     private boolean closed;
+    private volatile Consumer<BlockHeader> onProved = _ -> {};
 
     /** Doubts are settled in turn, since one long answer settles a thousand blocks. */
     private CompletableFuture<Boolean> settling = CompletableFuture.completedFuture(true);
@@ -70,6 +72,12 @@ public final class NodeClient implements AutoCloseable {
         this.maxOpenCalls = maxOpenCalls;
         this.linger = linger;
         this.wantsAcknowledgements = wantsAcknowledgements;
+    }
+
+    /** It hears of the verified block of every answer, before anybody else does and whatever the answer says. */
+    NodeClient showing(Consumer<BlockHeader> listener) {
+        onProved = listener;
+        return this;
     }
 
     public Endpoint endpoint() {
@@ -94,11 +102,11 @@ public final class NodeClient implements AutoCloseable {
     /** @param onTaken hears the node's acknowledgement, if this client was made by {@link Transport#connectAcknowledged} */
     public CompletableFuture<Receipt> submit(Action action, boolean isRepeat, Runnable onTaken) {
         var request = new Request.Submit(action.toItem(), isRepeat);
-        return start(new Call<>(
+        return ask(
                 request,
                 response -> Checks.submitted(
                         action, response, () -> verifier.lineage().orElseThrow()),
-                onTaken));
+                onTaken);
     }
 
     /** The receipt of an action that was applied lately. */
@@ -168,7 +176,18 @@ public final class NodeClient implements AutoCloseable {
     }
 
     <T> CompletableFuture<T> ask(Request request, Function<Response, T> check) {
-        return start(new Call<>(request, check, () -> {}));
+        return ask(request, check, () -> {});
+    }
+
+    private <T> CompletableFuture<T> ask(Request request, Function<Response, T> check, Runnable onTaken) {
+        Function<Response, T> shown = response -> {
+            if (response instanceof Response.Proved proved
+                    && !verifier.isInDoubt(proved.anchor().header())) {
+                onProved.accept(proved.anchor().header());
+            }
+            return check.apply(response);
+        };
+        return start(new Call<>(request, shown, onTaken));
     }
 
     private <T> CompletableFuture<T> start(Call<T> call) {

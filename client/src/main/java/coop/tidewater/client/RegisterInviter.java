@@ -127,7 +127,7 @@ public record RegisterInviter(LedgerClient client, Member steward, Hash secret, 
         require(!Version1Forms.isInVersion1(client.verifier()), "the network has not yet moved to version 2");
         require(own.value().filter(Account::steward).isPresent(), Verdict.NOT_A_STEWARD.reason());
         var unmatched = new HashMap<String, StatementLine>();
-        Statement.of(client, steward.account(), Statement.Period.ALL, own)
+        Statement.asOf(client, steward.account(), 0, own)
                 .read(entry -> register.markIn(entry.line()).ifPresent(mark -> unmatched.put(mark, entry.line())));
 
         var opened = new HashMap<Integer, Long>();

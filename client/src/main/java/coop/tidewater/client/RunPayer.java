@@ -114,10 +114,10 @@ public final class RunPayer {
         if (batches.isEmpty()) {
             return found;
         }
-        Iterator<Response.Entry> signed = Statement.of(
+        Iterator<Response.Entry> signed = Statement.asOf(
                         client,
                         payer,
-                        Statement.Period.ALL,
+                        0,
                         client.readNewest(new Query.OfAccount(payer)).join())
                 .unopenedEntries()
                 .map(Statement.Entry::line)

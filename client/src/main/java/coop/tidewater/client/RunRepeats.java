@@ -32,8 +32,7 @@ public record RunRepeats(SortedMap<Integer, Integer> twice, SortedMap<Integer, S
     public static RunRepeats of(LedgerClient client, long payer, PaymentRun run) {
         Reading<Account> present = client.readNewest(new Query.OfAccount(payer)).join();
         long nowMillis = present.block().timeMillis();
-        var recent = new Statement.Period(Math.max(0, nowMillis - RECENT.toMillis()), Long.MAX_VALUE);
-        Stream<StatementLine> lines = Statement.of(client, payer, recent, present)
+        Stream<StatementLine> lines = Statement.asOf(client, payer, Math.max(0, nowMillis - RECENT.toMillis()), present)
                 .unopenedEntries()
                 .limit(RECENT_LINES)
                 .map(Statement.Entry::line);

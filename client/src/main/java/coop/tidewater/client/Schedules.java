@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The schedules of which an account is a payer, and the held credits in which it has a part, proved complete. It blocks.
@@ -195,7 +196,13 @@ public final class Schedules {
                 .toList();
     }
 
+    /** Send its operations in their order, as an outbox does. */
     public Agenda due() {
+        return due(_ -> false);
+    }
+
+    /** @param isRefused the sendings that the ledger has just refused. No credits are kept for those */
+    public Agenda due(Predicate<Operation.OfSchedule> isRefused) {
         Reading<Account> own = lists.own();
         long timeMillis = own.block().timeMillis();
         var agenda = new Agenda(new ArrayList<>(), new ArrayList<>());
@@ -210,6 +217,7 @@ public final class Schedules {
                 .filter(found -> !found.frozen() && !found.accessAt(timeMillis).isLocked())
                 .map(Account::spendable)
                 .orElse(0L);
+        long unreserved = spendable;
         for (Schedule schedule : all().stream()
                 .sorted(Comparator.comparingLong(Schedule::firstDay))
                 .toList()) {
@@ -218,10 +226,14 @@ public final class Schedules {
                 agenda.operations.add(new Operation.CancelSchedule(account, schedule));
             } else if (isApproved && schedule.hasBegunAt(timeMillis)) {
                 Open open = open(schedule);
-                // One with other payers may still wait for them, and must not keep the funds from the rest.
-                if (open.isWhole && open.credits() <= spendable) {
+                // An earlier one may be refused, so only a long one, which could end half paid, counts on its being
+                // paid.
+                if (open.isWhole && open.credits() <= (schedule.isShort() ? spendable : unreserved)) {
                     agenda.operations.addAll(open.sendings());
-                    spendable -= schedule.payers().size() == 1 ? open.credits() : 0;
+                    // One with other payers may still wait for them, and must not keep the funds from the rest.
+                    boolean mayBePaid = schedule.payers().size() == 1
+                            && !open.sendings().stream().allMatch(isRefused);
+                    unreserved -= mayBePaid ? Math.min(open.credits(), unreserved) : 0;
                 } else if (!open.unpaid.isEmpty()) {
                     agenda.stuck.add(open);
                 }

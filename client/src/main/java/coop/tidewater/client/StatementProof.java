@@ -13,7 +13,6 @@ import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Lineage;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.UnprovedException;
-import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.wire.Decoder;
@@ -78,8 +77,10 @@ public record StatementProof(Statement statement, BlockHeader asOf) {
         check(
                 heading.period().untilMillis() > lineage.genesis().timeMillis(),
                 "the period was over before the founding");
-        Account account = end.open(new Query.OfAccount(heading.account()))
-                .orElseThrow(() -> new UnprovedException("there is no such account"));
+        var account = new Statement.Footing(
+                end.open(new Query.OfAccount(heading.account()))
+                        .orElseThrow(() -> new UnprovedException("there is no such account")),
+                asOf.timeMillis());
 
         var again = new Decoder(file, in.position(), in.remaining());
         var sealed = new HashMap<Long, SealedReference>();
@@ -114,7 +115,7 @@ public record StatementProof(Statement statement, BlockHeader asOf) {
     }
 
     private static Statement read(
-            Statement.Heading heading, Account end, Lineage lineage, Decoder in, Statement.Opener opener) {
+            Statement.Heading heading, Statement.Footing end, Lineage lineage, Decoder in, Statement.Opener opener) {
         Statement.Pages pages = (request, _) -> {
             if (!in.flag()) {
                 return CompletableFuture.completedFuture(

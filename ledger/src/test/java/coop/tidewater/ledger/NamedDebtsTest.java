@@ -8,6 +8,7 @@ import static coop.tidewater.protocol.action.Verdict.NO_SUCH_CLAIM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.access.Access;
+import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -31,6 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payment that names its debt, and what is paid of it, is made once from any number of devices. */
 class NamedDebtsTest extends TenantAndLandlord {
@@ -47,6 +49,19 @@ class NamedDebtsTest extends TenantAndLandlord {
         assertThat(List.of(pay(INVOICE, 30, 51), pay(INVOICE, 30, 30), pay(INVOICE, 60, 20), pay(INVOICE, 80, 1)))
                 .containsExactly(BEYOND_CLAIM, DONE, DONE, ALREADY_PAID);
         assertThat(received()).isEqualTo(80);
+    }
+
+    @Test
+    void soIsOneSumForSeveralMonths() {
+        assertThat(vote(new Motion.Grant(
+                        new Mandate.Monthly(Town.keyOf(TENANT).publicKey(), "Rent", LANDLORD, 10, JANUARY))))
+                .isEqualTo(DONE);
+        passUntil(MARCH + 2);
+        var sum = Operation.PayFrom.ofOwn(TENANT, new Operation.Transfer(LANDLORD, 20, "rent"), 50);
+
+        assertThat(List.of(perform(TENANT, sum), perform(TENANT, sum), perform(FRIEND, sum)))
+                .containsExactly(DONE, Verdict.NO_SUCH_CLAIM, Verdict.NO_MANDATE);
+        assertThat(received()).isEqualTo(20);
     }
 
     @Test
@@ -365,6 +380,19 @@ class NamedDebtsTest extends TenantAndLandlord {
         assertThat(List.of(byHand(1, "Eggs"), byLink(newLink("Eggs", 1)))).containsOnly(DONE);
         assertThat(List.of(byLink(newLink("Milk", 1)), byHand(1, "Milk"))).containsOnly(DONE);
         assertThat(List.of(byHand(1, "Dues"), byRow("Bills", 1, "Dues"))).containsOnly(DONE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "v5-payments-that-name-nothing: n-6, a row does not say which link it pays",
+            withExceptions = AssertionError.class)
+    void aRowForLastWeeksLinkDoesNotCountForThisWeeks() {
+        passDays(7);
+        Debt.Request thisWeeks = newLink("Eggs", 1);
+        passDays(1);
+        byRow("Last week's bills", 1, "Eggs");
+
+        assertThat(byLink(thisWeeks)).isEqualTo(DONE);
     }
 
     @Test

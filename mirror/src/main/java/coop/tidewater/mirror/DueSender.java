@@ -138,7 +138,7 @@ public final class DueSender {
             }
             return;
         }
-        Schedules.Agenda agenda = dues.schedules().due();
+        Schedules.Agenda agenda = dues.schedules().due(sending -> !mayTry(sending));
         for (Schedules.Open stuck : agenda.stuck()) {
             if (mayTry(stuck.schedule())) {
                 pause(stuck.schedule());

@@ -25,6 +25,7 @@ import coop.tidewater.node.runtime.PeerAddresses;
 import coop.tidewater.node.runtime.Prefetcher;
 import coop.tidewater.node.runtime.Priority;
 import coop.tidewater.node.runtime.RealEffects;
+import coop.tidewater.node.runtime.RelayLine;
 import coop.tidewater.node.runtime.ReplicaHost;
 import coop.tidewater.node.runtime.ReplicaLoop;
 import coop.tidewater.node.runtime.Threads;
@@ -83,6 +84,7 @@ public final class Node implements AutoCloseable {
     private final Clock clock;
     private final Connections connections;
     private final ReplicaLoop loop;
+    private final RelayLine relayLine = new RelayLine();
     private final GoodActions goodActions = new GoodActions();
     private final Host host;
     private final CompletableFuture<HistoryKeeper> keeper = new CompletableFuture<>();
@@ -108,8 +110,8 @@ public final class Node implements AutoCloseable {
         this.clock = tap.clock(platform.clock());
         this.connections = platform.connect(this);
         this.loop = new ReplicaLoop(config.id(), threads, clock, tap, connections::wake);
-        this.host = tap.host(
-                new ReplicaHost(platform, config.otherNodes(), loop, threads, connections::relay, keeper, goodActions));
+        this.host = tap.host(new ReplicaHost(
+                platform, config.otherNodes(), loop, threads, connections::relay, keeper, goodActions, relayLine));
     }
 
     /**
@@ -163,6 +165,7 @@ public final class Node implements AutoCloseable {
             Recovery found = Recovery.of(data, lastSigned, network, isRestored, platform);
             stopwatch.endBeside("event log");
             connections.warmUpFor(found.events());
+            relayLine.startWith(found.events());
             return found;
         });
         AutoCloseable unfinished = keep(() -> reading.get().disk().close());

@@ -30,7 +30,10 @@ public enum Mend {
     CHEAPER_RENT_LOWERS_MANDATE(Version.FIFTH),
 
     /** v5-operate-5: a co-op that joined under an unused id below the highest got the base budget as earlier votes had scaled it. */
-    BUDGET_OF_AN_UNUSED_ID(Version.FIFTH);
+    BUDGET_OF_AN_UNUSED_ID(Version.FIFTH),
+
+    /** v5-n-5: a member's one sum for several months could not say what was owed before it, so two devices both paid it. */
+    SUM_FOR_SEVERAL_MONTHS(Version.FIFTH);
 
     private final int since;
 

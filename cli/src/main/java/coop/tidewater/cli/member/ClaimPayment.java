@@ -11,7 +11,6 @@ import coop.tidewater.client.Payables;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.access.Months;
-import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.PaymentRun;
@@ -166,6 +165,7 @@ final class ClaimPayment {
                 return first.namedPayment(first.claim().left());
             }
             long sum = meant.stream().mapToLong(due -> due.claim().left()).reduce(0, Math::addExact);
+            acting.statePart();
             return byName(sum, sum);
         }
 
@@ -205,7 +205,9 @@ final class ClaimPayment {
             long signer = acting.signersAccount();
             try {
                 return session.outbox().folder().pending(action -> action.signer() == signer).stream()
-                        .map(Action::operation)
+                        .map(action -> action.operation() instanceof Operation.PayFrom sum && sum.isOwnOf(signer)
+                                ? sum.invoice()
+                                : action.operation())
                         .filter(earlier -> switch (earlier) {
                             case Operation.PayDebt one ->
                                 one.payer() == payer

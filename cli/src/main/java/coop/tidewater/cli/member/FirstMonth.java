@@ -87,7 +87,7 @@ record FirstMonth(Session session, long payer, Reading<Account> present, String 
         long fromMillis = Statement.Period.startOf(day);
         return fromMillis > present.block().timeMillis()
                 ? Stream.empty()
-                : Statement.of(session.client(), payer, new Statement.Period(fromMillis, Long.MAX_VALUE), present)
+                : Statement.asOf(session.client(), payer, fromMillis, present)
                         .unopenedEntries()
                         .map(Statement.Entry::line)
                         .filter(line -> line.flow() == StatementLine.Flow.PAID && line.counterparty() == payee);

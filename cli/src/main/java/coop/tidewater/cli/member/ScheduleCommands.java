@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -145,6 +146,7 @@ public final class ScheduleCommands {
             if (part != null && whole == null) {
                 throw new CommandException("say what is held so far, with --of");
             }
+            party.acting().statePart();
             party.acting().perform(session -> {
                 Escrow escrow = find(session);
                 long amount = part == null ? escrow.amount() : session.unit().parse(part);
@@ -327,8 +329,26 @@ public final class ScheduleCommands {
 
     private static void send(Schedules.Agenda agenda, long payer, Acting acting, Session session) throws IOException {
         var failures = new ArrayList<String>();
-        agenda.stuck().forEach(open -> failures.add(ScheduleWords.whyStuck(open, session.unit())));
-        for (Sent sent : ScheduleVolley.send(acting, session, agenda.operations())) {
+        var answered = new ArrayList<>(ScheduleVolley.send(acting, session, agenda.operations()));
+        Set<Operation> refused = answered.stream()
+                .filter(sent -> !sent.succeeded())
+                .map(sent -> sent.action().operation())
+                .collect(Collectors.toSet());
+        for (Schedules.Open stuck : agenda.stuck()) {
+            // The credits that were kept for a refused one are free.
+            List<Operation.OfSchedule> freed = refused.isEmpty()
+                    ? List.of()
+                    : schedulesOf(payer, session)
+                            .due(refused::contains)
+                            .of(stuck.schedule())
+                            .operations();
+            if (freed.isEmpty()) {
+                failures.add(ScheduleWords.whyStuck(stuck, session.unit()));
+            } else {
+                answered.addAll(ScheduleVolley.send(acting, session, freed));
+            }
+        }
+        for (Sent sent : answered) {
             String words = Words.of(sent.action(), sent.receipt(), session.unit());
             switch (sent.receipt().outcome().verdict()) {
                 case DONE, ALREADY_PAID -> acting.home().say(words);

@@ -105,21 +105,21 @@ public final class StatementCommand implements Task {
                     ? (statement, out) -> StatementFormat.writeCsv(statement, further, out)
                     : (statement, out) -> chosen.write(statement, network, out);
             if (file == null && online.home().isJson()) {
-                tell(Statement.of(session.client(), account, period, present), further);
+                tell(shown(Statement.of(session.client(), account, period, present), session), further);
             } else if (file == null) {
                 var out = new BufferedWriter(online.home().out());
-                writing.write(Statement.of(session.client(), account, period, present), out);
+                writing.write(shown(Statement.of(session.client(), account, period, present), session), out);
                 out.flush();
                 online.home().requireWritten();
             } else if (Files.exists(file) && !Files.isRegularFile(file)) {
-                save(Statement.of(session.client(), account, period, present), writing, file);
+                save(shown(Statement.of(session.client(), account, period, present), session), writing, file);
                 online.home().say("The statement is proved complete, and saved in " + file);
             } else {
                 Path proof = SavedStatement.proofBeside(file);
                 WholeFile.write(proof, draft -> {
                     try (OutputStream out = Files.newOutputStream(draft)) {
-                        Statement statement = StatementProof.saving(session.client(), account, period, out);
-                        session.keepPosition();
+                        Statement statement =
+                                shown(StatementProof.saving(session.client(), account, period, out), session);
                         save(statement, writing, Objects.requireNonNull(file));
                     }
                 });
@@ -128,6 +128,16 @@ public final class StatementCommand implements Task {
                                 + " beside it, anyone can check it: commons verify " + file);
             }
         }
+    }
+
+    private Statement shown(Statement statement, Session session) {
+        session.keepPosition();
+        if (!statement.isFinal()) {
+            online.home()
+                    .warn(
+                            "the ledger's time stands still, so later payments may be dated in this statement's last millisecond");
+        }
+        return statement;
     }
 
     private void tell(Statement statement, FurtherColumns further) {

@@ -81,6 +81,7 @@ public final class Acting {
     private int resealings;
     private boolean sealsReference;
     private boolean isPartSeen;
+    private boolean isRefusedForGood;
 
     static final class InSeconds implements CommandLine.ITypeConverter<Deadline> {
         @Override
@@ -97,7 +98,7 @@ public final class Acting {
         sealsReference = true;
     }
 
-    /** The member has said what is paid of the debt so far, or pays all that is left. */
+    /** The member has said what is paid or held so far, or pays all that is left. */
     public void statePart() {
         isPartSeen = true;
     }
@@ -169,7 +170,7 @@ public final class Acting {
         try {
             return performOnce(operation, finish);
         } catch (CommandException failure) {
-            boolean isDefinite = failure.getCause() instanceof RefusedException
+            boolean isDefinite = (failure.getCause() instanceof RefusedException && isRefusedForGood)
                     || (failure.getCause() instanceof OutboxException cause && cause.isDefinite());
             throw deadline != null && isDefinite ? failure.exitingWith(NEVER_DONE) : failure;
         }
@@ -220,6 +221,7 @@ public final class Acting {
             return perform(operation, finish);
         }
         if (!outcome.succeeded() && !wasEnrolled && outcome.verdict() != Verdict.APPROVED) {
+            isRefusedForGood = done.isNever();
             if (done.action().operation() instanceof ChangeRent asked) {
                 throw new CommandException(
                         RentWords.whyNot(asked, done.action().signer(), outcome.verdict()),
@@ -244,6 +246,10 @@ public final class Acting {
                                 case NOT_DUE ->
                                     done.action().operation() instanceof Operation.Transfer
                                             ? ". That rent has not begun. Pay ahead with 'commons claim pay --month', or use another reference for something else"
+                                            : "";
+                                case NO_SUCH_CLAIM ->
+                                    done.action().operation() instanceof Operation.PayFrom sum && sum.left() > 0
+                                            ? " of that amount. Something may have been paid meanwhile: see 'commons claim list'"
                                             : "";
                                 case REQUEST_TOO_OLD -> ". Ask the payee for a new link";
                                 case CLAIM_EXISTS ->

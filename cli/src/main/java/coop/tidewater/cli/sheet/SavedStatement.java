@@ -65,14 +65,17 @@ public final class SavedStatement {
     public static String summaryOf(StatementProof proof) {
         Statement statement = proof.statement();
         Unit unit = statement.unit();
-        return "From %s until %s, account %s went from %s to %s.\nNo line is left out, up to position %d. Only a rescue of the network can have undone any."
+        return "From %s until %s, account %s went from %s to %s.\nNo line is left out, up to position %d. Only a rescue of the network can have undone any.%s"
                 .formatted(
                         Words.time(statement.period().fromMillis(), statement.zone()),
                         Words.time(statement.period().untilMillis(), statement.zone()),
                         AccountName.of(statement.account()),
                         unit.format(statement.read(_ -> {})),
                         unit.format(statement.closingBalance()),
-                        proof.asOf().position());
+                        proof.asOf().position(),
+                        statement.isFinal()
+                                ? ""
+                                : "\nA later position may still have been dated in its last millisecond.");
     }
 
     private static final class Comparison extends Writer {

@@ -102,6 +102,9 @@ public final class Words {
             case Action action
             when action.operation() instanceof Operation.PayDebt own && own.payer() == action.signer() ->
                 "pays " + ClaimWords.termsOf(own.debt(), own.paid(), own.amount(), unit);
+            case Action action
+            when action.operation() instanceof Operation.PayFrom sum && sum.isOwnOf(action.signer()) ->
+                of(sum.invoice().transfer(), unit);
             case Action action -> of(action.operation(), unit);
             case Payment payment ->
                 "%s %s to %s%s, as row %d of the run \"%s\""

@@ -72,6 +72,7 @@ public final class Failover implements Itinerary {
     /** An attempt that was still counted on has failed, and is replaced without waiting for the other. */
     private boolean isOneShort;
 
+    private int mostAsked;
     private int failures;
     private int silences;
     private int stalls;
@@ -277,7 +278,9 @@ public final class Failover implements Itinerary {
             attempt = new Attempt(node);
             attempts.add(attempt);
         }
-        attempt.count++;
+        // One that was long open while others kept failing must not take all turns until it has been asked as often.
+        attempt.count = Math.max(attempt.count + 1, mostAsked);
+        mostAsked = attempt.count;
         attempt.isOpen = true;
         attempt.isAcknowledged = false;
         attempt.wasOverdue = false;

@@ -7,6 +7,7 @@ import coop.tidewater.client.LedgerFeed;
 import coop.tidewater.client.NodeClient;
 import coop.tidewater.client.ReadingKeys;
 import coop.tidewater.client.Verifier;
+import coop.tidewater.client.transport.Attempts;
 import coop.tidewater.client.transport.ConnectionFailures;
 import coop.tidewater.client.transport.Visit;
 import coop.tidewater.protocol.api.Pass;
@@ -25,12 +26,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node's filtered feed. */
 final class FeedConnection implements AutoCloseable {
-    /** For each stretch. A node that trickles keeps the feed no longer. */
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
+    /** Of blocks and entries together, within the patience. That is faster than a network makes blocks, so a node that trickles loses the feed. */
+    private static final int LEAST_PROGRESS = 250;
 
     private static final int MAX_ENTRIES = 16_384;
 
@@ -44,6 +47,11 @@ final class FeedConnection implements AutoCloseable {
     private FeedParser.@Nullable Step early;
 
     private long position;
+
+    /** The highest block that it has brought, or -1. */
+    private long height = -1;
+
+    private boolean isTooSlow;
 
     FeedConnection(LedgerClient client, NodeClient node, FeedFilter filter, long after) {
         this.client = client;
@@ -60,30 +68,36 @@ final class FeedConnection implements AutoCloseable {
         return position;
     }
 
-    /** Adds the entries up to that position, or many of them. Those that came before a failure stay. */
-    void readThrough(long wanted, List<LedgerFeed.Entry> entries) throws InterruptedException {
+    /**
+     * Adds the entries up to that position, or many of them, or those that come within the patience if the node gets on well. Those that came
+     * before a failure stay.
+     */
+    void readThrough(long wanted, List<LedgerFeed.Entry> entries, Duration patience) throws InterruptedException {
         var done = new CompletableFuture<Boolean>();
-        done.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                .thenAccept(isInTime -> {
-                    if (!isInTime) {
-                        close();
-                    }
-                });
+        var progress = new AtomicLong();
+        long dueMillis = Attempts.nowMillis() + patience.toMillis();
+        closeAfter(patience, done, () -> progress.get() < LEAST_PROGRESS);
+        closeAfter(patience.multipliedBy(2), done, () -> true);
         try {
             int most = entries.size() + MAX_ENTRIES;
             FeedParser events = parser == null ? open() : parser;
             parser = events;
-            while (position < wanted && entries.size() < most) {
+            while (position < wanted
+                    && entries.size() < most
+                    && (progress.get() < LEAST_PROGRESS || Attempts.nowMillis() < dueMillis)) {
                 FeedParser.Step step = early == null ? events.next() : early;
                 early = step.position() > wanted ? step : null;
                 if (early == null) {
                     step.entry().map(this::checked).ifPresent(entries::add);
                 }
                 position = Math.clamp(step.position(), position, wanted);
+                progress.addAndGet((step.entry().isPresent() ? 1 : 0) + (events.height() > height ? 1 : 0));
+                height = Math.max(height, events.height());
             }
         } catch (IOException e) {
+            isTooSlow = done.isDone();
             throw new LedgerException(
-                    Problem.Code.UNREACHABLE, done.isDone() ? "the feed is too slow" : ConnectionFailures.explain(e));
+                    Problem.Code.UNREACHABLE, isTooSlow ? "the feed is too slow" : ConnectionFailures.explain(e));
         } catch (LedgerException | CompletionException e) {
             throw e;
         } catch (RuntimeException e) {
@@ -93,6 +107,21 @@ final class FeedConnection implements AutoCloseable {
         } finally {
             done.complete(true);
         }
+    }
+
+    private void closeAfter(Duration wait, CompletableFuture<Boolean> done, BooleanSupplier isLate) {
+        var _ = done.copy()
+                .completeOnTimeout(false, wait.toMillis(), TimeUnit.MILLISECONDS)
+                .thenAccept(isInTime -> {
+                    if (!isInTime && isLate.getAsBoolean() && done.complete(false)) {
+                        close();
+                    }
+                });
+    }
+
+    /** Whether it was given up while it was still bringing blocks. The link or this machine may be what is slow. */
+    boolean wasCutShort() {
+        return isTooSlow && height >= 0;
     }
 
     private LedgerFeed.Entry checked(LedgerFeed.Entry entry) {

@@ -70,6 +70,11 @@ public final class FeedParser {
         }
     }
 
+    /** Of the last block that it has verified, or -1. */
+    long height() {
+        return block == null ? -1 : block.height();
+    }
+
     private void begin(CertifiedHeader offered) {
         if (!isCertified.test(offered)) {
             throw LedgerException.forged("a block's certificate does not hold");

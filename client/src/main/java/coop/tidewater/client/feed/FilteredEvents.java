@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -27,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  * record, shows that none is missing before them.
  */
 public final class FilteredEvents implements FeedSource {
+    /** It doubles each time that all nodes have been too slow, until the feed has got on. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private static final int MOST_DOUBLINGS = 12;
+
     private final LedgerClient client;
     private final FeedFilter filter;
     private final Consumer<LedgerException> onFault;
@@ -41,6 +48,10 @@ public final class FilteredEvents implements FeedSource {
     private long heldAfter;
 
     private int turn;
+    private int slowTurns;
+
+    /** By account and position, proved chains that the feed has yet to reach. So a long statement is not read back for each stretch. */
+    private final Map<Long, NavigableMap<Long, LineChain>> ahead = new HashMap<>();
 
     public FilteredEvents(LedgerClient client, FeedFilter filter, Consumer<LedgerException> onFault) {
         this.client = client;
@@ -63,8 +74,12 @@ public final class FilteredEvents implements FeedSource {
             List<LedgerFeed.Entry> entries = held;
             LedgerException fault = null;
             try {
-                open.readThrough(Math.max(newest.position(), spaces.newestAction()), entries);
+                open.readThrough(
+                        Math.max(newest.position(), spaces.newestAction()),
+                        entries,
+                        PATIENCE.multipliedBy(1L << Math.min(slowTurns / nodes.size(), MOST_DOUBLINGS)));
             } catch (LedgerException e) {
+                slowTurns += open.wasCutShort() ? 1 : 0;
                 fault = turnFrom(node, e);
             }
             OptionalLong complete = spaces.completeThrough(position, open.position(), entries);
@@ -77,6 +92,7 @@ public final class FilteredEvents implements FeedSource {
                 Map<Long, LineChain> extended = extend(before, ready);
                 if (through == position || extended.equals(provedChainsAt(through))) {
                     chains = extended;
+                    slowTurns = through > position ? 0 : slowTurns;
 
                     entries.subList(0, ready.size()).clear();
                     heldAfter = through;
@@ -123,15 +139,23 @@ public final class FilteredEvents implements FeedSource {
 
     private Map<Long, LineChain> provedChainsAt(long position) {
         var readings = new HashMap<Long, CompletableFuture<Reading<Account>>>();
-        filter.accounts().forEach(account -> readings.put(account, client.readNewest(new Query.OfAccount(account))));
+        for (long account : filter.accounts()) {
+            NavigableMap<Long, LineChain> known = ahead.computeIfAbsent(account, _ -> new TreeMap<>());
+            known.headMap(position).clear();
+            if (known.isEmpty()) {
+                readings.put(account, client.readNewest(new Query.OfAccount(account)));
+            }
+        }
         var proved = new HashMap<Long, LineChain>();
-        readings.forEach((account, reading) -> proved.put(
-                account,
-                reading.join()
-                        .value()
-                        .map(later -> Statement.pointAt(client, account, later, position)
-                                .chain())
-                        .orElse(LineChain.EMPTY)));
+        ahead.forEach((account, known) -> {
+            LineChain later = readings.containsKey(account)
+                    ? readings.get(account).join().value().map(Account::lines).orElse(LineChain.EMPTY)
+                    : known.firstEntry().getValue();
+            proved.put(
+                    account,
+                    Statement.chainAt(
+                            client, account, later, position, passed -> known.put(passed.position(), passed)));
+        });
         return proved;
     }
 
@@ -145,6 +169,7 @@ public final class FilteredEvents implements FeedSource {
     public void reset() {
         hangUp();
         chains = null;
+        ahead.clear();
     }
 
     private void hangUp() {

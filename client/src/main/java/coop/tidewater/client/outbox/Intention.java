@@ -5,7 +5,7 @@ import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.closed.SpaceRecords;
-import coop.tidewater.client.payments.EqualPayments;
+import coop.tidewater.client.payments.PaymentId;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
@@ -28,6 +28,7 @@ import coop.tidewater.protocol.state.Role;
 import coop.tidewater.protocol.tree.Sorts;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
@@ -40,7 +41,7 @@ import java.util.function.Predicate;
  * @param readPosition that of the read from which the operation was worked out, or 0
  * @param isBesideRent the member's word that a payment is for none of the debts to its payee
  * @param isPublic a transfer's reference is not to be sealed
- * @param isPartSeen the member has seen what a {@link Operation.PayDebt} says is paid so far
+ * @param isPartSeen the member has seen what the operation says is paid or held so far
  */
 public record Intention(
         long account,
@@ -100,6 +101,11 @@ public record Intention(
     /** Without what differs each time that the same is asked for. Files are named by it, so it must never change. */
     static byte[] essenceOf(long signer, Operation operation) {
         var out = new Encoder();
+        Optional<PaymentId> payment = PaymentId.of(signer, operation);
+        if (payment.isPresent()) {
+            payment.get().encode(out);
+            return out.toBytes();
+        }
         Operation meant = switch (operation) {
             // Its ciphertext differs each time, so the folder gives its mark for a salt. Version 2 sent the mark as
             // that.
@@ -110,10 +116,6 @@ public record Intention(
             when !post.isBare() ->
                 Operation.Publish.unsalted(
                         post.space(), Arrays.copyOfRange(post.body(), Post.SALT_BYTES, post.body().length));
-            // The ledger knows nothing of a request that was paid by a plain transfer, as all were in version 1.
-            case Operation.PayRequest request -> request.transfer();
-            // A repeat reads what the first has paid, and may come to the next part or month.
-            case Operation.PayDebt own when own.payer() == signer -> EqualPayments.transferOf(own);
             // Its keys and the versions that it expects tell it from another.
             case WriteRecords sealed when sealed.turn().isPresent() -> sealed.withValues(_ -> new byte[0], 0);
             case Operation.Erase erase -> new Operation.Erase(erase.post());
@@ -135,11 +137,10 @@ public record Intention(
         return retryOf(account, operation);
     }
 
-    /** A request that equals a paid one may be next month's, so the old receipt must not answer it. */
+    /** A payment that equals a made one may be next month's or the next part, so the old receipt must not answer it. */
     private static Retry retryOf(long signer, Operation operation) {
         return switch (operation) {
-            case Operation.PayRequest _ -> Retry.ADDS;
-            case Operation.PayDebt own when own.payer() == signer -> Retry.ADDS;
+            case Operation payment when PaymentId.of(signer, payment).isPresent() -> Retry.ADDS;
             case WriteRecords writing when writing.fee().isEmpty() -> Retry.SETS;
             default -> operation.kind().retry();
         };

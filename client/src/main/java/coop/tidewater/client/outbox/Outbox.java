@@ -18,19 +18,23 @@ import coop.tidewater.protocol.action.Kind.Retry;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.schedule.Schedule;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -49,6 +53,9 @@ import java.util.stream.Stream;
  * }
  */
 public final class Outbox {
+    /** It begins anew only if another program has signed the same, or another payer has paid a part, since it looked. */
+    private static final int MOST_TURNS = 32;
+
     private final LedgerClient client;
     private final OutboxFolder folder;
     private final Runnable afterReading;
@@ -73,7 +80,7 @@ public final class Outbox {
     }
 
     /**
-     * A transfer with a reference, or a part of a claim, then also counts as done if the recent statement shows an equal one. It is off because a till would read
+     * Any transfer with a reference, and not only the payment of a debt, then counts as done if the recent statement shows an equal one. It is off because a till would read
      * up to a thousand lines for each payment. Turn it on where one person pays from several devices, as the command does. Journal: k-23.
      */
     public void heedOtherDevices(boolean heeds) {
@@ -116,7 +123,7 @@ public final class Outbox {
      * @throws OutboxException if there is none
      */
     public Sent perform(Intention intent) throws IOException {
-        return perform(intent, Optional.empty());
+        return performOrDoubt(intent, Optional.empty());
     }
 
     /**
@@ -126,7 +133,7 @@ public final class Outbox {
     public Sent perform(Intention intent, Deadline deadline) throws IOException {
         while (true) {
             try {
-                return perform(intent, Optional.of(deadline));
+                return performOrDoubt(intent, Optional.of(deadline));
             } catch (OutboxException e) {
                 if (!(e.reason() instanceof OutboxException.NeverApplied(Action action, Fate fate)
                         && client.hasLapsedEarly(action, fate, deadline))) {
@@ -136,15 +143,29 @@ public final class Outbox {
         }
     }
 
+    private Sent performOrDoubt(Intention intent, Optional<Deadline> wanted) throws IOException {
+        try {
+            return perform(intent, wanted);
+        } catch (OutboxException e) {
+            Optional<Sent> earlier =
+                    e.isDefinite() ? folder.mayCountFor(intent.account(), intent.operation()) : Optional.empty();
+            throw earlier.map(found -> new OutboxException(new OutboxException.EarlierUnknown(found.action()), e))
+                    .orElse(e);
+        }
+    }
+
     private Sent perform(Intention intent, Optional<Deadline> wanted) throws IOException {
-        while (true) {
+        Optional<Sent> refusal = Optional.empty();
+        for (int turn = 1; turn <= MOST_TURNS; turn++) {
             List<Action> equal = pendingFor(intent);
             var spent = new ArrayList<Action>();
             for (Action earlier : equal) {
-                Optional<Sent> success = settle(earlier, intent);
                 if (intent.isRemembered()) {
-                    folder.close(earlier, success);
-                } else if (success.isEmpty()) {
+                    folder.close(earlier, Sent.of(earlier, fateOf(earlier, intent)));
+                    continue;
+                }
+                Optional<Sent> success = settle(earlier, intent);
+                if (success.isEmpty()) {
                     spent.add(earlier);
                 } else if (!intent.knowsOf(success.get())) {
                     return success.get();
@@ -161,15 +182,27 @@ public final class Outbox {
                 // Or "too late" could be said of a payment that is done.
                 newAfter(last, intent);
             }
+            long paidSoFar = refusal.map(
+                            told -> told.receipt().outcome().created().orElseThrow())
+                    .orElse(0L);
+            var isGuess = new AtomicBoolean();
             Action action;
             try {
-                var draft = UnsignedAction.inTime(client, deadline, () -> draft(intent, newAfter(last, intent)));
+                var draft = UnsignedAction.inTime(client, deadline, () -> {
+                    Repeats.Decision decision =
+                            decide(last, intent, planOf(intent).withPaid(paidSoFar), search());
+                    isGuess.set(decision.isGuess());
+                    return draft(intent, decision);
+                });
                 action = deadline.map(end -> draft.sign(client.clock().expiryFor(end)))
                         .orElseGet(draft::sign);
             } catch (OutboxException e) {
                 // "Too late" must not hide an equal one that another call has sent meanwhile.
                 if (e.isDefinite() && !folder.hasOnly(equal, last, intent)) {
                     continue;
+                }
+                if (e.isDefinite() && refusal.isPresent()) {
+                    return refusal.get();
                 }
                 throw e;
             } catch (CompletionException e) {
@@ -180,9 +213,15 @@ public final class Outbox {
             if (folder.keepAfter(equal, last, action, earlier -> intent.isMetBy(earlier, folder))) {
                 var dispatch = new Dispatch(client, action);
                 Fate fate = deadline.isPresent() ? dispatch.settle() : dispatch.send();
-                return inPlaceOf(spent, new Sent(action, receiptIn(fate, action), false), intent);
+                var sent = new Sent(action, receiptIn(fate, action), false);
+                if (!isGuess.get() || sent.receipt().outcome().verdict() != Verdict.PAID_MEANWHILE) {
+                    return inPlaceOf(spent, sent, intent);
+                }
+                refusal = Optional.of(sent);
             }
         }
+        return refusal.orElseThrow(() ->
+                new IOException("nothing was signed, since other programs keep doing the same in " + folder.path()));
     }
 
     /** Told what became of each of many actions. */
@@ -224,7 +263,19 @@ public final class Outbox {
     public void schedule(
             long account, SigningKey key, List<Operation.OfSchedule> all, Listening<Operation.OfSchedule> listener)
             throws IOException {
-        new Volley<>(client, memberFor(account, key, all.size()), listener).send(all, _ -> 0);
+        // A payer who has enough for one schedule pays the first.
+        var turns = new HashMap<Schedule, Integer>();
+        for (Operation.OfSchedule each : all) {
+            if (each instanceof Operation.SendSchedule send) {
+                turns.putIfAbsent(send.part().schedule(), turns.size() + 1);
+            }
+        }
+        new Volley<>(client, memberFor(account, key, all.size()), listener)
+                .send(
+                        all,
+                        each -> each instanceof Operation.SendSchedule send
+                                ? turns.getOrDefault(send.part().schedule(), 0)
+                                : 0);
     }
 
     private Member memberFor(long account, SigningKey key, int actions) throws IOException {
@@ -251,7 +302,7 @@ public final class Outbox {
                 if (fate instanceof Fate.Open) {
                     throw new OutboxException(new OutboxException.StillOpen(earlier, fate));
                 }
-                folder.close(earlier, Sent.successOf(earlier, fate));
+                folder.close(earlier, Sent.of(earlier, fate));
             }
             return draft(intent, newAfter(folder.lastDone(intent.account(), intent.operation()), intent))
                     .sign();
@@ -261,6 +312,7 @@ public final class Outbox {
 
     /** Sends this very action, for the first time or again. It stays pending until {@link #close}. */
     public Sent send(Action action) throws IOException {
+        folder.refileOlderPayments();
         if (action.operation() instanceof SealedTransfer sealed) {
             // If it is left pending, a repeat must find it by its text.
             for (Opening opening : new SealedReferences(client, action.signer())
@@ -294,13 +346,14 @@ public final class Outbox {
     /** The caller's very last step: if it is killed before, its repeat must find the action. */
     public void close(Sent sent) throws IOException {
         if (Intention.isRemembered(sent.action())) {
-            folder.close(sent.action(), Optional.of(sent).filter(Sent::succeeded));
+            folder.close(sent.action(), Optional.of(sent));
         } else {
             folder.remove(sent.action());
         }
     }
 
     private List<Action> pendingFor(Intention intent) throws IOException {
+        folder.refileOlderPayments();
         if (folder.lastDone(intent.account(), intent.operation()).isPresent()) {
             // Any answer tells of the rescues that there have been since.
             client.readNewest(new Query.OfAccount(intent.account())).join();
@@ -338,7 +391,11 @@ public final class Outbox {
 
     /** For a {@link KeyedOutbox}, which knows that it is no repeat, and numbers it itself. */
     UnsignedAction draftAnew(Intention intent, NamedLines lines, Openings openings) throws IOException {
-        Operation operation = newAfter(Optional.empty(), intent, false).operation();
+        PaymentPlan plan = planOf(intent);
+        Operation planned =
+                decide(Optional.empty(), intent, plan, Repeats.Search.NONE).operation();
+        // Its key stops a repeat, so it need not find out what others have paid.
+        Operation operation = plan.isGuess() ? intent.operation() : planned;
         return draft(intent, operation, 0, lines, openings);
     }
 
@@ -377,13 +434,20 @@ public final class Outbox {
     }
 
     private Repeats.Decision newAfter(Optional<Sent> last, Intention intent) {
-        return newAfter(last, intent, heedsOtherDevices);
+        return decide(last, intent, planOf(intent), search());
     }
 
-    private Repeats.Decision newAfter(Optional<Sent> last, Intention intent, boolean searchesStatement) {
+    private Repeats.Search search() {
+        return heedsOtherDevices ? Repeats.Search.ALL : Repeats.Search.DEBTS;
+    }
+
+    private PaymentPlan planOf(Intention intent) {
         client.readAs(intent.account(), intent.key());
-        PaymentPlan plan = PaymentPlan.of(client, intent.account(), intent.operation(), intent.isPartSeen());
-        Repeats.Decision decision = new Repeats(client, folder, intent, plan).after(last, searchesStatement);
+        return PaymentPlan.of(client, intent.account(), intent.operation(), intent.isPartSeen());
+    }
+
+    private Repeats.Decision decide(Optional<Sent> last, Intention intent, PaymentPlan plan, Repeats.Search search) {
+        Repeats.Decision decision = new Repeats(client, folder, intent, plan).after(last, search);
         if (!plan.undecided().isEmpty() && !intent.isBesideRent()) {
             throw new OutboxException(new OutboxException.LooksLikeRent(plan.undecided()));
         }

@@ -1,10 +1,12 @@
 package coop.tidewater.client.outbox;
 
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.payments.PaymentId;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.SealedTransfer;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.event.Item;
@@ -41,6 +43,7 @@ import org.bouncycastle.crypto.params.KeyParameter;
  * pending/ID.action          from before an action is sent until its fate is proved
  * closed/ID.action           then, if it would do harm twice. No program can know that its answer was seen, so this stays for good
  * closed/ACCOUNT-HASH.last   of equal actions, the last that was done, with its receipt
+ * closed/ACCOUNT-HASH.counts one that stops no equal action, but may lead to that payment or have made it, such as an officer's approval
  * sealed/COMMITMENT          the opening of a sealed reference, by which a repeat is known, sealed or not
  * sealed/BODY-HASH.post      the mark of a sealed post, a keyed hash of its text, by which a repeat is known
  * seen/NETWORK/              how far the ledger has been seen, the next number of each account, and the key of marks
@@ -50,6 +53,8 @@ public record OutboxFolder(Path path, Hash network) {
     private static final String SUFFIX = ".action";
     private static final String PENDING = "pending";
     private static final String CLOSED = "closed";
+    private static final String LAST = ".last";
+    private static final String COUNTS = ".counts";
     private static final String BOOKMARK = "bookmark";
 
     public interface Step<T> {
@@ -152,9 +157,18 @@ public record OutboxFolder(Path path, Hash network) {
 
     /** Of the closed actions of the account that ask for this. It reads one file, however many there are. */
     Optional<Sent> lastDone(long account, Operation operation) throws IOException {
+        return sentIn(lastDoneFile(account, operation));
+    }
+
+    /** An equal action because of which it can never be said that the payment is not made. */
+    Optional<Sent> mayCountFor(long account, Operation operation) throws IOException {
+        return sentIn(fileFor(account, operation, COUNTS));
+    }
+
+    private static Optional<Sent> sentIn(Path file) throws IOException {
         try {
             return Optional.of(read(
-                    lastDoneFile(account, operation),
+                    file,
                     bytes -> Decoder.whole(
                             bytes, in -> new Sent(Action.of(in.bytes(Item.MAX_BYTES)), Receipt.decode(in), true))));
         } catch (NoSuchFileException _) {
@@ -162,20 +176,36 @@ public record OutboxFolder(Path path, Hash network) {
         }
     }
 
+    private void noteIfNewer(Sent sent, String suffix) throws IOException {
+        Path file = fileFor(sent.action().signer(), sent.action().operation(), suffix);
+        if (sent.receipt().position() > positionOf(sentIn(file))) {
+            var out = new Encoder().bytes(sent.action().bytes());
+            sent.receipt().encode(out);
+            WholeFile.write(
+                    file,
+                    "# Done at position " + sent.receipt().position() + ". Without this file a repeat does it again.\n"
+                            + HexFormat.of().formatHex(out.toBytes()) + "\n");
+        }
+    }
+
     /**
      * For one whose fate is proved. It is noted before it moves, so whoever looks first among the pending finds it in one place or the other.
      *
-     * @param success empty if it was not done, and never will be
+     * @param applied empty if it has no position, and never will
      */
-    void close(Action action, Optional<Sent> success) throws IOException {
+    void close(Action action, Optional<Sent> applied) throws IOException {
         inTurn(path, () -> {
-            if (positionOf(success) > positionOf(lastDone(action.signer(), action.operation()))) {
-                var out = new Encoder().bytes(action.bytes());
-                success.orElseThrow().receipt().encode(out);
-                WholeFile.write(
-                        lastDoneFile(action.signer(), action.operation()),
-                        "# Done at position " + positionOf(success) + ". Without this file a repeat does it again.\n"
-                                + HexFormat.of().formatHex(out.toBytes()) + "\n");
+            for (Sent sent : applied.stream().toList()) {
+                if (sent.succeeded()) {
+                    noteIfNewer(sent, LAST);
+                }
+                if (sent.succeeded()
+                        ? action.operation() instanceof Operation.PayFrom part
+                                && part.left() > 0
+                                && part.treasury() != action.signer()
+                        : sent.receipt().outcome().verdict() == Verdict.APPROVED) {
+                    noteIfNewer(sent, COUNTS);
+                }
             }
             if (Files.exists(in(PENDING, action))) {
                 Files.createDirectories(path.resolve(CLOSED));
@@ -328,9 +358,43 @@ public record OutboxFolder(Path path, Hash network) {
     }
 
     private Path lastDoneFile(long account, Operation operation) {
-        Hash asked =
-                Hash.of(new Encoder().raw(network.bytes()).raw(Intention.essenceOf(account, meaningOf(operation))));
-        return path.resolve(CLOSED).resolve(account + "-" + asked + ".last");
+        return fileFor(account, operation, LAST);
+    }
+
+    private Path fileFor(long account, Operation operation, String suffix) {
+        return fileFor(account, Intention.essenceOf(account, meaningOf(operation)), suffix);
+    }
+
+    private Path fileFor(long account, byte[] essence, String suffix) {
+        Hash asked = Hash.of(new Encoder().raw(network.bytes()).raw(essence));
+        return path.resolve(CLOSED).resolve(account + "-" + asked + suffix);
+    }
+
+    /** Up to version 4, a payment's file was named by the transfer as it was spelt. Each is filed under its identity too, once. */
+    void refileOlderPayments() throws IOException {
+        Path done = seen("payments-refiled");
+        if (Files.exists(done)) {
+            return;
+        }
+        inTurn(path, () -> {
+            try (var files = Files.newDirectoryStream(Files.createDirectories(path.resolve(CLOSED)), "[!.]*" + LAST)) {
+                for (Path file : files) {
+                    refile(file);
+                }
+            }
+            WholeFile.write(done, "");
+            return done;
+        });
+    }
+
+    private void refile(Path file) throws IOException {
+        Sent sent = sentIn(file).orElseThrow();
+        var spelt = new Encoder();
+        PaymentId.transferOf(meaningOf(sent.action().operation())).ifPresent(terms -> terms.encode(spelt));
+        // Not so for what is no payment, or is another network's.
+        if (file.equals(fileFor(sent.action().signer(), spelt.toBytes(), LAST))) {
+            noteIfNewer(sent, LAST);
+        }
     }
 
     private static long positionOf(Optional<Sent> done) {

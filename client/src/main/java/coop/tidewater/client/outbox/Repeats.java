@@ -3,11 +3,14 @@ package coop.tidewater.client.outbox;
 import coop.tidewater.client.Dues;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.LedgerException;
+import coop.tidewater.client.payments.Doubt;
 import coop.tidewater.client.payments.EqualPayments;
+import coop.tidewater.client.payments.PaymentId;
 import coop.tidewater.client.payments.PaymentPlan;
 import coop.tidewater.client.payments.Version1Forms;
 import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimCode;
 import coop.tidewater.protocol.claim.Debt;
@@ -27,13 +30,22 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
      * @param freeNumber the account's next one before its statement was searched. A payment that the search has missed was signed
      *     with that number too, so the ledger applies only one of the two
      */
-    record Decision(Operation operation, OptionalLong freeNumber) {}
+    record Decision(Operation operation, OptionalLong freeNumber, boolean isGuess) {}
+
+    /** Which of a member's own payments the statement is searched for. */
+    enum Search {
+        NONE,
+        /** Those that would add to what has just been read of a debt. */
+        DEBTS,
+        /** Also any other that has a reference, in the recent lines. */
+        ALL
+    }
 
     /**
      * What to sign, once it is checked that the intent knows of the newest equal action. A call that has made an action cannot name it,
      * so no repeat of that call passes here. The ledger pays a request once, so one that is meant once more goes as a plain transfer.
      */
-    Decision after(Optional<Sent> lastEqual, boolean heedsOtherDevices) {
+    Decision after(Optional<Sent> lastEqual, Search search) {
         Optional<Sent> last = lastEqual.filter(done -> plan.mayRepeat(
                 done.action().operation(), done.receipt().block().header().timeMillis()));
         Operation operation = plan.toSign();
@@ -52,20 +64,18 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
             operation = isUnguarded ? request.transfer() : Version1Forms.searched(operation, client.verifier());
         }
         OptionalLong freeNumber = OptionalLong.empty();
+        long payer =
+                PaymentId.of(intent.account(), operation).map(PaymentId::payer).orElse(intent.account());
         if (paid.isEmpty() && EqualPayments.termsOf(operation).isPresent()) {
-            long payer = operation
-                    .credit(intent.account())
-                    .map(Operation.Credit::payer)
-                    .orElse(intent.account());
-            if (payer != intent.account() || operation instanceof Operation.PayFrom) {
+            if (payer != intent.account()) {
                 paid = paidByOtherOfficers(payer, operation);
-            } else if (heedsOtherDevices) {
+            } else if (search == Search.ALL || (search == Search.DEBTS && !doubt().equals(Doubt.NONE))) {
                 long free = client.member(intent.account(), intent.key()).join().nextNumber();
                 boolean namesItsPart =
                         operation instanceof Operation.PayDebt asked && asked.debt() instanceof Debt.Claimed;
                 freeNumber = namesItsPart ? OptionalLong.empty() : OptionalLong.of(free);
                 paid = paidByOtherDevices(
-                        last.map(own -> own.receipt().position()).orElse(0L), operation);
+                        last.map(own -> own.receipt().position()).orElse(0L), operation, search == Search.ALL);
             }
         }
         if (paid.isPresent()) {
@@ -76,11 +86,20 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
             if (!intent.knowsOf(last.get())) {
                 throw new OutboxException(new OutboxException.DoneBefore(last.get()));
             }
-        } else if (intent.again().isPresent() && intent.isRemembered() && (lastEqual.isEmpty() || isUnguarded)) {
+        } else if (intent.again().isPresent()
+                && intent.isRemembered()
+                && (lastEqual.isEmpty() || isUnguarded)
+                // What it names may be another officer's action, or a part that only the ledger's refusal will tell of.
+                && payer == intent.account()
+                && !plan.isGuess()) {
             throw new OutboxException(
                     new OutboxException.NothingToRepeat(intent.again().getAsLong()));
         }
-        return new Decision(operation, freeNumber);
+        return new Decision(operation, freeNumber, plan.isGuess());
+    }
+
+    private Doubt doubt() {
+        return intent.isPartSeen() ? Doubt.NONE : Doubt.of(plan);
     }
 
     private Optional<Operation.PayRequest> ownLink() {
@@ -126,12 +145,18 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
                 .filter(line -> line.position() > own.map(Receipt::position).orElse(0L));
     }
 
-    private Optional<StatementLine> paidByOtherDevices(long after, Operation toSign) {
+    private Optional<StatementLine> paidByOtherDevices(long after, Operation toSign, boolean looksAtRecent) {
         EqualPayments own = statementOf(intent.account());
         try {
-            return own.recentTwinOf(toSign, after, plan, folder::openingOf);
+            return own.twinOf(toSign, after, plan, doubt(), looksAtRecent, folder::openingOf);
         } catch (CompletionException noStatement) {
-            return Optional.empty(); // Payments must go on while history is being mended.
+            if (doubt().equals(Doubt.NONE)) {
+                return Optional.empty(); // Payments must go on while history is being mended.
+            }
+            throw new CompletionException(
+                    new LedgerException(
+                            Problem.Code.NOT_FOUND,
+                            "the statement, which would show whether this is paid already. Without it, say which month is meant and what is paid so far"));
         }
     }
 
@@ -144,7 +169,7 @@ record Repeats(LedgerClient client, OutboxFolder folder, Intention intent, Payme
             return Optional.empty();
         }
         try {
-            return statementOf(treasury).recentTwinOf(asked, 0, plan, _ -> Optional.empty());
+            return statementOf(treasury).twinOf(asked, 0, plan, doubt(), true, _ -> Optional.empty());
         } catch (CompletionException failure) {
             if (LedgerException.isDenial(failure)) {
                 return Optional.empty(); // A bookkeeper has read no part either, so the ledger takes only a first one.

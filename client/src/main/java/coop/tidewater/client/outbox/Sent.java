@@ -1,5 +1,6 @@
 package coop.tidewater.client.outbox;
 
+import coop.tidewater.client.Ending;
 import coop.tidewater.client.Fate;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.proof.Receipt;
@@ -15,9 +16,18 @@ public record Sent(Action action, Receipt receipt, boolean isEarlier) {
         return receipt.outcome().succeeded();
     }
 
-    static Optional<Sent> successOf(Action earlier, Fate fate) {
+    /** Whether it is refused, and for a reason that an equal action from another device cannot have caused. */
+    public boolean isNever() {
+        return new Ending.Applied(action, receipt).isNever(Ending.Earlier.UNSEEN);
+    }
+
+    static Optional<Sent> of(Action earlier, Fate fate) {
         return fate instanceof Fate.Applied(Receipt receipt)
-                ? Optional.of(new Sent(earlier, receipt, true)).filter(Sent::succeeded)
+                ? Optional.of(new Sent(earlier, receipt, true))
                 : Optional.empty();
+    }
+
+    static Optional<Sent> successOf(Action earlier, Fate fate) {
+        return of(earlier, fate).filter(Sent::succeeded);
     }
 }

@@ -10,11 +10,11 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.claim.ClaimCode;
-import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,12 +32,18 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
     }
 
     /**
-     * A recent one after that position, of which the ledger would not know the wish for a repeat.
+     * The newest after that position, of which the ledger would not know the wish for a repeat. It goes as far back as {@code doubt} says.
      *
+     * @param looksAtRecent it also goes through the recent lines
      * @param sealedHere opens what the asker has sealed, even if that has been erased
      */
-    public Optional<StatementLine> recentTwinOf(
-            Operation wish, long after, PaymentPlan plan, Function<Operation, Optional<Opening>> sealedHere) {
+    public Optional<StatementLine> twinOf(
+            Operation wish,
+            long after,
+            PaymentPlan plan,
+            Doubt doubt,
+            boolean looksAtRecent,
+            Function<Operation, Optional<Opening>> sealedHere) {
         Operation.Transfer terms = termsOf(wish).orElseThrow();
         Predicate<Operation> isTwin = earlier -> earlier instanceof SealedTransfer
                 ? sealedHere
@@ -50,34 +56,45 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
                 .filter(own ->
                         own.accessAt(present.block().timeMillis()).board().areOfficers())
                 .isPresent();
-        return linesSince(isTreasury ? 0 : Math.max(0, present.block().timeMillis() - RECENT.toMillis()))
-                .limit(RECENT_LINES)
+        long recentMillis = !looksAtRecent
+                ? Long.MAX_VALUE
+                : isTreasury ? 0 : Math.max(0, present.block().timeMillis() - RECENT.toMillis());
+        Iterator<StatementLine> lines = linesSince(Math.min(recentMillis, doubt.sinceMillis()))
                 .takeWhile(line -> line.position() > after)
-                .filter(line -> mayPay(line, terms)
-                        && client.entryAt(line.position()).join().transaction() instanceof Action action
+                .iterator();
+        for (long count = 0;
+                (count < RECENT_LINES || doubt.sinceMillis() < Long.MAX_VALUE) && lines.hasNext();
+                count++) {
+            StatementLine line = lines.next();
+            boolean isRecent = count < RECENT_LINES && line.timeMillis() >= recentMillis;
+            if (!isRecent && line.timeMillis() < doubt.sinceMillis()) {
+                break;
+            }
+            // What is sealed pays no debt.
+            boolean isEqual = (isRecent || hasName(line, terms)) && mayPay(line, terms);
+            if ((isEqual || (doubt.hasParts() && hasName(line, terms)))
+                    && client.entryAt(line.position()).join().transaction() instanceof Action action) {
+                if (isEqual
                         && isTwin.test(action.operation())
-                        && plan.mayRepeat(action.operation(), line.timeMillis()))
-                .findFirst();
+                        && plan.mayRepeat(action.operation(), line.timeMillis())) {
+                    return Optional.of(line);
+                }
+                doubt = doubt.before(action.operation(), plan);
+            }
+        }
+        return Optional.empty();
     }
 
     /** Of a payment that has a reference, but for a collection and a sealed one. */
     public static Optional<Operation.Transfer> termsOf(Operation operation) {
-        Optional<Operation.Transfer> terms = switch (operation) {
-            case Operation.Transfer transfer -> Optional.of(transfer);
-            case Operation.PayRequest request -> Optional.of(request.transfer());
-            case Operation.PayFrom asked -> Optional.of(asked.invoice().transfer());
-            case Operation.PayDebt asked -> Optional.of(transferOf(asked));
-            default -> Optional.empty();
-        };
-        return terms.filter(found -> !found.reference().isEmpty());
+        return PaymentId.transferOf(operation)
+                .filter(found -> !found.reference().isEmpty());
     }
 
-    /** The transfer that asks for the same by its name. */
-    public static Operation.Transfer transferOf(Operation.PayDebt asked) {
-        return new Operation.Transfer(
-                asked.debt().creditor(),
-                asked.amount(),
-                ClaimReference.of(asked.debt().name()));
+    private static boolean hasName(StatementLine line, Operation.Transfer terms) {
+        return line.flow() == StatementLine.Flow.PAID
+                && line.counterparty() == terms.recipient()
+                && PaymentId.markOf(line.reference()) == PaymentId.markOf(terms.reference());
     }
 
     /** The ledger itself then refuses a repeat. */
@@ -92,7 +109,7 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
     }
 
     private Stream<StatementLine> linesSince(long fromMillis) {
-        return Statement.of(client, payer, new Statement.Period(fromMillis, Long.MAX_VALUE), present)
+        return Statement.asOf(client, payer, fromMillis, present)
                 .unopenedEntries()
                 .map(Statement.Entry::line);
     }
@@ -106,7 +123,6 @@ public record EqualPayments(LedgerClient client, long payer, Reading<Account> pr
         return line.flow() == StatementLine.Flow.PAID
                 && line.counterparty() == terms.recipient()
                 && line.amount() == terms.amount()
-                && (PaymentName.same(ClaimReference.of(line.reference()), terms.reference())
-                        || ofPayer.mayBeCalled(line, terms.reference()));
+                && (hasName(line, terms) || ofPayer.mayBeCalled(line, terms.reference()));
     }
 }

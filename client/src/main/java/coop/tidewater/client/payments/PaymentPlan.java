@@ -33,12 +33,33 @@ public record PaymentPlan(Operation toSign, Optional<Debt> meant, Naming naming,
             case Operation.PayRequest request -> new Planner(client, signer, signer).ofRequest(wish, request);
             case Operation.PayFrom asked -> new Planner(client, signer, asked.treasury()).ofTreasury(asked);
             case Operation.PayDebt asked -> new Planner(client, signer, asked.payer()).ofDebt(asked, isPartSeen);
+            case Operation.SettleEscrow _ when isPartSeen -> stated(wish, Optional.empty());
             default -> plain(wish);
         };
     }
 
     static PaymentPlan plain(Operation toSign) {
         return new PaymentPlan(toSign, Optional.empty(), Naming.NAME, List.of());
+    }
+
+    /** For one that says how things stand before it, so that the ledger refuses its repeat. */
+    static PaymentPlan stated(Operation toSign, Optional<Debt> meant) {
+        return new PaymentPlan(toSign, meant, Naming.PART, List.of());
+    }
+
+    /** Whether it takes nothing to be paid of an invoice that the payer cannot read. The ledger's refusal says how much is. */
+    public boolean isGuess() {
+        return naming == Naming.NAME
+                && toSign instanceof Operation.PayDebt part
+                && part.debt() instanceof Debt.Invoice invoice
+                && invoice.debtor() != part.payer();
+    }
+
+    /** In place of a guess. */
+    public PaymentPlan withPaid(long paid) {
+        return isGuess() && toSign instanceof Operation.PayDebt part
+                ? signing(new Operation.PayDebt(part.payer(), part.debt(), paid, part.amount(), part.searched()))
+                : this;
     }
 
     PaymentPlan signing(Operation other) {
@@ -49,10 +70,12 @@ public record PaymentPlan(Operation toSign, Optional<Debt> meant, Naming naming,
         return new PaymentPlan(toSign, meant, naming, debts);
     }
 
-    /** Whether this may be the repeat of that action, which has the same payee, amount and name. */
+    /** Whether this may be the repeat of that action, which has the same {@link PaymentId}. */
     public boolean mayRepeat(Operation earlier, long doneMillis) {
         if (meant.isEmpty()) {
-            return true;
+            // The same may be left of a rent each month, so only the ledger can tell such a treasury's payment from its
+            // repeat.
+            return naming != Naming.PART || (toSign instanceof Operation.SettleEscrow && toSign.equals(earlier));
         }
         Debt debt = meant.get();
         long paid = toSign instanceof Operation.PayDebt now ? now.paid() : 0;
@@ -75,7 +98,7 @@ public record PaymentPlan(Operation toSign, Optional<Debt> meant, Naming naming,
     }
 
     /** No payment before then can have been for it, unless it named it. */
-    private static long beginMillisOf(Debt debt) {
+    static long beginMillisOf(Debt debt) {
         return switch (debt) {
             case Debt.Month rent ->
                 Months.named(rent.month())

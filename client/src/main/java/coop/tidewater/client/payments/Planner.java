@@ -7,17 +7,19 @@ import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Payables;
 import coop.tidewater.client.Reading;
 import coop.tidewater.client.payments.PaymentPlan.Naming;
+import coop.tidewater.protocol.Mend;
+import coop.tidewater.protocol.Mends;
 import coop.tidewater.protocol.Version;
+import coop.tidewater.protocol.access.Months;
 import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.PaymentName;
-import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimCode;
-import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.ClaimReference;
 import coop.tidewater.protocol.claim.Debt;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.Account;
+import coop.tidewater.protocol.state.Numbering;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -61,12 +63,34 @@ final class Planner {
         Operation toSign = payables.paidBy(terms.reference(), terms.amount())
                 .filter(_ -> namesDebts())
                 .<Operation>map(due -> due.namedPayment(terms.amount()))
+                .or(() -> ofSeveralMonths(terms, payables))
                 .orElse(wish);
         return new PaymentPlan(
                 toSign,
                 payables.called(terms.reference()).stream().findFirst().map(Due::debt),
                 Naming.NAME,
                 mayBeNone && payables.needsChoice(terms.reference()) ? payables.offers() : List.of());
+    }
+
+    /** It names all that is owed under that name. The ledger counts a month once it has begun anywhere. */
+    private Optional<Operation> ofSeveralMonths(Operation.Transfer sum, Payables payables) {
+        if (signer != payer
+                || !new Mends(Version1Forms.versionOf(client.verifier())).has(Mend.SUM_FOR_SEVERAL_MONTHS)) {
+            return Optional.empty();
+        }
+        long lastMonth =
+                Months.latestAt(present.map(own -> own.block().timeMillis()).orElse(0L));
+        long left = payables.all()
+                .filter(due -> due.key().isOfRent()
+                        && due.isCalled(sum.reference())
+                        && due.key().month() <= lastMonth)
+                .mapToLong(due -> due.claim().left())
+                .reduce(0, (all, each) -> all + Math.min(each, Long.MAX_VALUE - all));
+        // The coming month of a held rent is not listed, so near a month's end its sum is not known.
+        boolean isKnown = payables.called(sum.reference()).stream().allMatch(payables.offers()::contains);
+        return isKnown && !payables.called(sum.reference()).isEmpty() && sum.amount() <= left
+                ? Optional.of(Operation.PayFrom.ofOwn(payer, sum, left))
+                : Optional.empty();
     }
 
     PaymentPlan ofRequest(Operation wish, Operation.PayRequest request) {
@@ -79,17 +103,36 @@ final class Planner {
         if (code.get().secret() == 0) {
             return byName(wish, request.transfer(), false);
         }
+        if (!namesDebts()) {
+            return PaymentPlan.plain(wish);
+        }
+        if (!code.get().isOf(payer)) {
+            return signer == payer ? ofAnothers(request, code.get()) : PaymentPlan.plain(wish);
+        }
+        var invoice = new Debt.Invoice(
+                request.recipient(), request.reference(), payer, code.get().secret());
+        return present.flatMap(_ -> Dues.ofAnyAge(client, payer).find(invoice))
+                .map(seen -> ofDebt(new Operation.PayDebt(payer, invoice, seen.paid(), request.amount(), false), false))
+                .orElseGet(() -> PaymentPlan.plain(wish));
+    }
+
+    /** Only its parties can read what is paid of it. */
+    private PaymentPlan ofAnothers(Operation.PayRequest request, ClaimCode code) {
+        if (PaymentName.fold(request.reference()).isEmpty()) {
+            return PaymentPlan.plain(request);
+        }
+        Numbering numbering =
+                client.answer(new Query.OfCard(payer)).join().proof().summary().numbering();
         var invoice = new Debt.Invoice(
                 request.recipient(),
                 request.reference(),
-                code.get().isOf(payer) ? payer : ClaimKey.ANYBODY,
-                code.get().secret());
-        // Only its parties can read what is paid of it. For others, the old form pays whatever that is.
-        Optional<Long> paid = invoice.debtor() == payer && namesDebts() && present.isPresent()
-                ? Dues.ofAnyAge(client, payer).find(invoice).map(Claim::paid)
-                : Optional.empty();
-        return paid.map(seen -> ofDebt(new Operation.PayDebt(payer, invoice, seen, request.amount(), false), false))
-                .orElseGet(() -> PaymentPlan.plain(wish));
+                code.numbered(numbering).debtor(),
+                code.secret());
+        return new PaymentPlan(
+                new Operation.PayDebt(payer, invoice, 0, request.amount(), false),
+                Optional.of(invoice),
+                Naming.NAME,
+                List.of());
     }
 
     /** A payment by hand is known by its terms alone, unless it names a debt. */
@@ -97,7 +140,7 @@ final class Planner {
         Operation.PayRequest request = asked.invoice();
         return joining(request.transfer(), asked, _ -> true).orElseGet(() -> {
             if (asked.left() > 0) {
-                return PaymentPlan.plain(asked);
+                return PaymentPlan.stated(asked, Optional.empty());
             }
             return ClaimCode.in(request.madeSecond()).isPresent()
                     ? ofRequest(asked, request)
@@ -129,7 +172,9 @@ final class Planner {
                     .find(asked.debt())
                     .map(claim -> claim.amount() - claim.forgiven() - asked.paid())
                     .orElse(0L);
-            old = new Operation.PayFrom(payer, part.invoice(), left);
+            if (left > 0) {
+                return PaymentPlan.stated(new Operation.PayFrom(payer, part.invoice(), left), Optional.empty());
+            }
         }
         return new PaymentPlan(old, oldest, Naming.NAME, List.of());
     }
@@ -166,7 +211,9 @@ final class Planner {
                     default -> Stream.empty();
                 })
                 .findFirst()
-                .map(PaymentPlan::plain);
+                .map(begun -> begun instanceof Operation.PayDebt part
+                        ? PaymentPlan.stated(part, Optional.of(part.debt()))
+                        : byHand.left() > 0 ? PaymentPlan.stated(begun, Optional.empty()) : PaymentPlan.plain(begun));
     }
 
     private Payables payablesTo(long payee, boolean isThorough) {

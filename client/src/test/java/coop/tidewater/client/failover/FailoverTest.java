@@ -78,6 +78,33 @@ class FailoverTest {
     }
 
     @Test
+    void aNodeThatKeptFailingWhileTheOthersStalledSoonGetsItsTurnAgain() {
+        request = new FailoverPolicy(4, 1).begin(Failover.Kind.ACTION, 0, 0);
+        long now = 0;
+        for (; now < 60_000; now = request.dueMillis()) {
+            for (int node : request.poll(now)) {
+                if (node == 0) {
+                    request.failed(node, 0, now);
+                } else {
+                    request.acknowledged(node, now);
+                }
+            }
+        }
+        for (int node = 1; node < 4; node++) {
+            request.failed(node, 0, now);
+        }
+
+        var asked = new ArrayList<Integer>();
+        for (; !asked.contains(0); now = Math.max(now, request.dueMillis())) {
+            for (int node : request.poll(now)) {
+                asked.add(node);
+                request.failed(node, 0, now);
+            }
+        }
+        assertThat(asked).hasSizeLessThanOrEqualTo(7);
+    }
+
+    @Test
     void liarsThatSeemNearestToEverybodyGetAtMostTwiceTheirShare() {
         var random = new SplittableRandom(1);
         int captured = 0;

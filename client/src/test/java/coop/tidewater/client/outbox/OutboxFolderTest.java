@@ -15,6 +15,7 @@ import coop.tidewater.protocol.proof.Inclusion;
 import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.state.Change;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Collections;
@@ -24,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,6 +64,37 @@ class OutboxFolderTest {
                         .isFalse();
             }
         }
+    }
+
+    @Test
+    void aFolderOfVersion4StillKnowsItsPaymentsInAnySpelling(@TempDir Path path) throws IOException {
+        Path stored = Path.of("../migrate/fixtures/outboxes-4/java");
+        try (Stream<Path> files = Files.walk(stored)) {
+            for (Path file : files.skip(1).toList()) {
+                Files.copy(file, path.resolve(stored.relativize(file)));
+            }
+        }
+        // Another network's client must not take them for its own.
+        var another = new OutboxFolder(path, Hash.ZERO);
+        another.refileOlderPayments();
+        var folder = new OutboxFolder(
+                path, Hash.fromHex("5ee70c1abef38cc1d46fc0dac61f9bd818007de14caaa59e87d2696239c74ad1"));
+        folder.refileOlderPayments();
+
+        long position = 5;
+        for (Operation repeat : List.of(
+                new Operation.Transfer(3, 1),
+                new Operation.Transfer(3, 2, "Eggs"),
+                new Operation.Transfer(2, 10, "no. 7"),
+                new Operation.Transfer(1, 11, "rent"),
+                new Operation.PayRequest(3, 4, "milk", 0))) {
+            assertThat(folder.lastDone(0, repeat).map(done -> done.receipt().position()))
+                    .contains(position++);
+            assertThat(another.lastDone(0, repeat)).isEmpty();
+        }
+        assertThat(folder.pending(action -> folder.asksFor(action, new Operation.Transfer(2, 12, "no. 7"))))
+                .hasSize(1);
+        assertThat(folder.lastDone(0, new Operation.Transfer(3, 3))).isEmpty();
     }
 
     private static boolean keepFirst(OutboxFolder folder, Action action) throws IOException {

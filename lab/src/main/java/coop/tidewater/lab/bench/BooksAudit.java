@@ -95,10 +95,10 @@ final class BooksAudit {
     }
 
     private static Statement statementOf(LedgerClient client, int account) {
-        return Statement.of(
+        return Statement.asOf(
                 client,
                 account,
-                Statement.Period.ALL,
+                0,
                 client.readNewest(new Query.OfAccount(account)).join());
     }
 

@@ -6,7 +6,9 @@ import coop.tidewater.node.archive.ArchivePasses;
 import coop.tidewater.node.signatures.GoodActions;
 import coop.tidewater.protocol.api.NodeStatus;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Submission;
@@ -16,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** What the API needs of the node that it serves. Any thread may call these, and none of them blocks. */
@@ -84,6 +87,11 @@ public interface Host {
     /** The same, if this node is so far behind that it is to relay its clients' requests. */
     default List<Integer> relays() {
         return List.of();
+    }
+
+    /** Those from which a value may be passed on, if it is asked of a peer now. */
+    default Predicate<BlockHeader> recentBlocks(Roster roster) {
+        return _ -> true;
     }
 
     /** Sends to the peer's {@link ApiServer#fromPeer}, if there is a link. */

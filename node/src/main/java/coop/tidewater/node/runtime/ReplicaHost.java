@@ -9,7 +9,9 @@ import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.archive.ArchivePasses;
 import coop.tidewater.node.signatures.GoodActions;
 import coop.tidewater.protocol.api.NodeStatus;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.event.Item;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.IncomingAction;
 import coop.tidewater.replica.host.Progress;
@@ -19,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** The replica as the API sees it, from other threads. */
@@ -30,7 +33,8 @@ public record ReplicaHost(
         Threads threads,
         BiConsumer<Integer, byte[]> links,
         CompletableFuture<HistoryKeeper> history,
-        GoodActions goodActions)
+        GoodActions goodActions,
+        RelayLine relayLine)
         implements Host {
     @Override
     public NodeStatus status() {
@@ -65,6 +69,13 @@ public record ReplicaHost(
     @Override
     public List<Integer> relays() {
         return whileRunning().map(Progress::relays).orElse(List.of());
+    }
+
+    @Override
+    public Predicate<BlockHeader> recentBlocks(Roster roster) {
+        return whileRunning()
+                .map(now -> relayLine.at(now, roster.supermajority()))
+                .orElse(_ -> false);
     }
 
     private Optional<Progress> whileRunning() {

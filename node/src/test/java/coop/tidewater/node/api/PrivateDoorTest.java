@@ -698,6 +698,31 @@ class PrivateDoorTest {
     }
 
     @Test
+    void bothPartiesOfASkippedRowGetItsReceiptByItsPosition() {
+        done(ANN, new Operation.PayRequest(BEN, 5, "Eggs", 0));
+        var run = new PaymentRun(
+                "bills", List.of(new Operation.Transfer(BEN, 5, "Eggs"), new Operation.Transfer(CAI, 1)));
+        done(ANN, run.batch(0));
+        Receipt skipped = node.ledger.receipt(run.payment(ANN, 0).id()).orElseThrow();
+        assertThat(skipped.outcome().succeeded()).isFalse();
+
+        for (long reader : List.of(ANN, BEN, CAI)) {
+            try (LedgerClient client = LedgerClient.of(node.network, List.of(endpoint), Patience.STANDARD)
+                    .readAs(reader, KEY)) {
+                if (reader == CAI) {
+                    assertForbidden(client.entryAt(skipped.position()));
+                } else {
+                    assertThat(client.entryAt(skipped.position())
+                                    .join()
+                                    .receipt()
+                                    .actionId())
+                            .isEqualTo(skipped.actionId());
+                }
+            }
+        }
+    }
+
+    @Test
     void aRightGuessOfAColleaguesWageIsConfirmedNeitherByAPathNorByTheNode() {
         var run = new PaymentRun(
                 "wages",

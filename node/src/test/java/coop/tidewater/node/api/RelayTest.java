@@ -14,10 +14,12 @@ import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.event.Item;
 import coop.tidewater.protocol.proof.Answer;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.proof.Receipt;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import coop.tidewater.replica.host.IncomingAction;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +49,8 @@ class RelayTest implements Host, Asker {
     private final Request submit = new Request.Submit(payment.toItem());
     private final Request read =
             new Request.Read(PAYEE, receipts.block().header().position());
+
+    private long leastHeight;
 
     RelayTest() throws IOException {}
 
@@ -102,6 +107,14 @@ class RelayTest implements Host, Asker {
     }
 
     @Test
+    void norIsOneFromBeforeWhereTheNetworkStands() {
+        leastHeight = receipts.block().header().height() + 1;
+
+        assertIs(Code.NOT_READY, exchange(read, new Response.Value(current.ledger.read(PAYEE))));
+        assertThat(exchange(submit, receiptOf(payment))).isInstanceOf(Response.Receipted.class);
+    }
+
+    @Test
     void whatWasSentBehindARequestThatFoundThePeerFullIsNotLeftToTimeOut() {
         var _ = relay.take(
                 List.of(new Ticket(this, Visitor.TRUSTED, 0, read, 0), new Ticket(this, Visitor.TRUSTED, 1, read, 0)),
@@ -138,6 +151,11 @@ class RelayTest implements Host, Asker {
     @Override
     public List<Integer> relays() {
         return List.of(PEER);
+    }
+
+    @Override
+    public Predicate<BlockHeader> recentBlocks(Roster roster) {
+        return block -> block.height() >= leastHeight;
     }
 
     @Override

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import coop.tidewater.client.Fate;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
+import coop.tidewater.client.Reading;
 import coop.tidewater.client.Statement;
+import coop.tidewater.client.StatementProof;
 import coop.tidewater.ledger.archive.ArchiveSource;
 import coop.tidewater.node.api.read.Lookups;
 import coop.tidewater.protocol.action.Action;
@@ -17,17 +19,20 @@ import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.state.Account;
 import coop.tidewater.protocol.statement.LineChain;
 import coop.tidewater.protocol.statement.LinePage;
 import coop.tidewater.protocol.statement.StatementLine;
 import coop.tidewater.protocol.statement.StatementLine.Flow;
 import coop.tidewater.protocol.wire.Encoder;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -137,6 +142,67 @@ class StatementTest {
             assertThat(linesOf(Statement.of(client, 7, new Statement.Period(0, today - 1000))))
                     .as("a period that no line follows")
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void statementsUpToNowThatFollowEachOtherHaveEachLineOnce() throws Exception {
+        node.timeMillis = today - 100;
+        node.order(List.of());
+        try (LedgerClient client = clientOf(node.api.address())) {
+            Statement first = Statement.of(client, ALICE, Statement.Period.ALL);
+            node.order(List.of(node.sign(ALICE, new Operation.Transfer(BOB, 1))));
+            var asking = new FutureTask<>(() -> Statement.of(
+                    client, ALICE, new Statement.Period(first.period().untilMillis(), Long.MAX_VALUE)));
+            Thread.startVirtualThread(asking);
+            while (client.position() == 0) {
+                Thread.sleep(5);
+            }
+            node.order(List.of(node.sign(ALICE, new Operation.Transfer(BOB, 2))));
+            node.timeMillis++;
+            node.order(List.of());
+            Statement second = asking.get();
+
+            assertThat(linesOf(first)).isEmpty();
+            assertThat(linesOf(second)).map(StatementLine::amount).containsExactly(2L, 1L);
+            assertThat(List.of(first, second)).allMatch(Statement::isFinal);
+        }
+    }
+
+    @Test
+    void whileTimeStandsStillAStatementHasAllLinesSoFarAndIsNotCalledFinal() {
+        node.timeMillis = today;
+        node.order(List.of(node.sign(ALICE, new Operation.Transfer(BOB, 1))));
+        try (LedgerClient client = clientOf(node.api.address())) {
+            var file = new ByteArrayOutputStream();
+            assertThat(linesOf(StatementProof.saving(client, ALICE, Statement.Period.ALL, file)))
+                    .hasSize(1);
+
+            assertThat(StatementProof.verify(file.toByteArray(), node.network)
+                            .statement()
+                            .isFinal())
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void theProofOfAStatementOrOfAUsedNumberRaisesThePosition() {
+        node.timeMillis = today - 200;
+        node.order(List.of());
+        try (LedgerClient client = clientOf(node.api.address())) {
+            Reading<Account> old = client.readNewest(new Query.OfAccount(ALICE)).join();
+            Action used = node.sign(ALICE, new Operation.Transfer(BOB, 1));
+            node.timeMillis = today - 100;
+            node.order(List.of(used));
+
+            Statement.of(client, ALICE, new Statement.Period(0, today - 150), old);
+            long afterTheStatement = client.position();
+            Action next = node.sign(ALICE, new Operation.Transfer(BOB, 2));
+            node.order(List.of(next));
+            ScriptedNode.failureOf(client.submit(
+                    Action.sign(node.network, ALICE, ScriptedNode.KEY, next.number(), new Operation.Transfer(BOB, 3))));
+
+            assertThat(List.of(afterTheStatement, client.position())).containsExactly(1L, 2L);
         }
     }
 

@@ -196,6 +196,16 @@ public sealed interface PaymentOperations permits Operation {
             this(treasury, invoice, 0);
         }
 
+        /** From version 5 on, a member pays several months of their own in this form, which says how much is owed before it. */
+        public static PayFrom ofOwn(long payer, Transfer sum, long left) {
+            long code = new ClaimCode(payer, 0).asMade();
+            return new PayFrom(payer, new PayRequest(sum.recipient(), sum.amount(), sum.reference(), code), left);
+        }
+
+        public boolean isOwnOf(long signer) {
+            return left > 0 && equals(ofOwn(signer, invoice.transfer(), left));
+        }
+
         public Motion motion() {
             return new Motion.Pay(invoice.recipient(), invoice.amount(), invoice.reference());
         }

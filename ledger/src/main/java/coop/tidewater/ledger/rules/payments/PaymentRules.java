@@ -3,6 +3,8 @@ package coop.tidewater.ledger.rules.payments;
 import coop.tidewater.ledger.rules.ActingAccount;
 import coop.tidewater.ledger.rules.Records;
 import coop.tidewater.ledger.rules.access.AccessRules;
+import coop.tidewater.protocol.Mend;
+import coop.tidewater.protocol.Mends;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Months;
@@ -28,8 +30,10 @@ public final class PaymentRules {
     private final DebtBook debts;
     private final AccessRules accessRules;
     private final long timeMillis;
+    private final Mends mends;
 
-    public PaymentRules(Records records, Settlements settlements) {
+    public PaymentRules(Records records, Settlements settlements, Mends mends) {
+        this.mends = mends;
         this.records = records;
         this.accounts = records.accounts();
         this.settlements = settlements;
@@ -75,6 +79,15 @@ public final class PaymentRules {
     }
 
     public Outcome payFrom(ActingAccount signer, Operation.PayFrom asked) {
+        if (mends.has(Mend.SUM_FOR_SEVERAL_MONTHS) && asked.isOwnOf(signer.number()) && !isTreasury(signer.number())) {
+            Operation.Transfer sum = asked.invoice().transfer();
+            return byMember(
+                    signer,
+                    asked,
+                    () -> settlements.byName(signer.number()).owedUnder(sum) == asked.left()
+                            ? settlements.ofName(signer.number(), sum)
+                            : Settlement.refused(Verdict.NO_SUCH_CLAIM));
+        }
         return byTreasury(signer, asked, asked.motion(), () -> olderForms.of(asked));
     }
 

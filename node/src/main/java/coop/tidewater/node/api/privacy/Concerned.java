@@ -21,7 +21,7 @@ public final class Concerned {
     /** Its author and those who may read its space; or, for a sealed reference, the readers of either party. */
     public static final Audience WITH_THE_POST = new Audience.ByAnswer(Concerned::withPost);
 
-    /** Those who may read a statement that has it, or the space that it changed. */
+    /** Those who may read a statement that has it, either party of a row, or the space that it changed. */
     public static final Audience WITH_THE_ENTRY = new Audience.ByAnswer(Concerned::withEntry);
 
     private Concerned() {}
@@ -68,6 +68,10 @@ public final class Concerned {
         var leaf = new BlockBody.Leaf(entry.transaction(), entry.receipt().outcome());
         var audiences = new ArrayList<Audience>();
         StatementLine.forEachParty(leaf, party -> audiences.add(new Audience.Readers(party)));
+        // A row that is skipped or held has no line on each party's statement.
+        if (entry.transaction() instanceof Payment row) {
+            audiences.add(with(row));
+        }
         SpaceLink.spaceOf(leaf).ifPresent(space -> audiences.add(new Audience.InSpace(space)));
         return entry.transaction() instanceof Ruling ? Audience.Everyone.MEMBERS : new Audience.AnyOf(audiences);
     }

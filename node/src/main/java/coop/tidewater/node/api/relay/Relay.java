@@ -16,6 +16,7 @@ import coop.tidewater.protocol.api.Problem;
 import coop.tidewater.protocol.api.Problem.Code;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.api.Response;
+import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.proof.Anchor;
 import coop.tidewater.protocol.proof.Answer;
@@ -59,7 +60,8 @@ public final class Relay {
             new Problem(Code.NOT_READY, "it is catching up, and its peer gave no answer that it could check");
 
     /** @param ownPosition a client that names no position must not be given a value that is older than this node's own */
-    private record Relayed(Ticket ticket, int peer, long ownPosition, long sentNanos) {}
+    private record Relayed(
+            Ticket ticket, int peer, long ownPosition, Predicate<BlockHeader> isRecent, long sentNanos) {}
 
     private final Ledger ledger;
     private final Host host;
@@ -138,6 +140,7 @@ public final class Relay {
             return turn;
         }
         int peer = relays.get(dice.nextInt(relays.size()));
+        Predicate<BlockHeader> isRecent = host.recentBlocks(ledger.roster());
         var rest = new ArrayList<Ticket>();
         var out = new Encoder().octet(Mesh.RELAYED_REQUESTS);
         for (Ticket ticket : turn) {
@@ -161,6 +164,7 @@ public final class Relay {
                                 ticket,
                                 peer,
                                 ledger.certified().header().position(),
+                                isRecent,
                                 host.clock().nowNanos()));
                 new Request.Tagged(tag, request, ticket.visitor().passToRelay(audience)).encode(out);
             } else {
@@ -193,7 +197,10 @@ public final class Relay {
         Optional<Response> proved = Optional.empty();
         boolean hasFailed = response instanceof Problem problem && problem.code() == Code.NOT_READY;
         try {
-            proved = verified(relayed.ticket.request(), relayed.ownPosition, response);
+            proved = verified(relayed.ticket.request(), relayed.ownPosition, response)
+                    // An honest peer may have fallen behind too, so that is not held against it.
+                    .filter(answer -> !(answer instanceof Response.Value value)
+                            || relayed.isRecent.test(value.anchor().header()));
         } catch (RuntimeException forged) {
             hasFailed = true;
         }
