@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down; and shows the mirror's pushes.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-vP7mqbeR3Fyl59jh5qE6JVkvT/jr/qWCq0ANiVkcOck=";
+const PAGE_HASH = "sha256-vJ7dvWHGfQ71fNZGcU17aILQ1CGVmssERWLazj/tue0=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
