@@ -30,8 +30,9 @@ If no node gives those lines, nothing is signed, and the payer can state the par
 | Date a request by what is owed, so that the ledger pays it once | A meaning hidden in a time, and such dates lapse after 400 days |
 
 **Old folders.** Java's files are named by a hash, but hold the action. So the first payment from a folder files each under its identity too, once, and leaves the old files. TypeScript's store cannot list its
-notes, so it also looks under their old names. Both are tested on folders that version 4 wrote, in `migrate/fixtures/outboxes-4`. A Java program of version 4 that goes on writing to a folder
-after a newer one has used it is not seen, once its action is closed.
+notes, so it also looks under their old names. Both are tested on folders that version 4 wrote, in `migrate/fixtures/outboxes-4`. A model that read this change found two holes in its first form: what a program
+of version 4 paid from the folder afterwards was not seen, and one damaged file stopped every payment. So Java too looks under the old name of each payment, and passes over a damaged file until that payment is asked for.
+A program of version 4 does not see what a newer one has closed.
 
 **What it costs.** References that differ only in capitals or spaces are now one payment to an outbox, as they are to the ledger. A rent that is paid by name reads the payer's lines of the months
 that are owed. The repeat of a treasury's payment from the same Java folder is *done before*, where it was the ledger's refusal.

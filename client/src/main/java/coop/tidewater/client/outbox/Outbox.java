@@ -312,7 +312,7 @@ public final class Outbox {
 
     /** Sends this very action, for the first time or again. It stays pending until {@link #close}. */
     public Sent send(Action action) throws IOException {
-        folder.refileOlderPayments();
+        folder.refileOlderPayments(action.signer(), action.operation());
         if (action.operation() instanceof SealedTransfer sealed) {
             // If it is left pending, a repeat must find it by its text.
             for (Opening opening : new SealedReferences(client, action.signer())
@@ -353,7 +353,7 @@ public final class Outbox {
     }
 
     private List<Action> pendingFor(Intention intent) throws IOException {
-        folder.refileOlderPayments();
+        folder.refileOlderPayments(intent.account(), intent.operation());
         if (folder.lastDone(intent.account(), intent.operation()).isPresent()) {
             // Any answer tells of the rescues that there have been since.
             client.readNewest(new Query.OfAccount(intent.account())).join();

@@ -229,6 +229,7 @@ public record OutboxFolder(Path path, Hash network) {
                 if (earlier.isPresent()) {
                     writePending(earlier.get());
                 }
+                Files.deleteIfExists(olderFile(action.signer(), action.operation()));
                 Files.delete(lastDoneFile(action.signer(), action.operation()));
             }
             return action;
@@ -370,31 +371,48 @@ public record OutboxFolder(Path path, Hash network) {
         return path.resolve(CLOSED).resolve(account + "-" + asked + suffix);
     }
 
-    /** Up to version 4, a payment's file was named by the transfer as it was spelt. Each is filed under its identity too, once. */
-    void refileOlderPayments() throws IOException {
+    /**
+     * Up to version 4, a payment's file was named by the transfer as it was spelt. All are filed under their identities too, once. The one that
+     * is spelt as this operation is looked at each time, since a program of that version may still share the folder.
+     */
+    void refileOlderPayments(long account, Operation operation) throws IOException {
         Path done = seen("payments-refiled");
-        if (Files.exists(done)) {
-            return;
-        }
         inTurn(path, () -> {
-            try (var files = Files.newDirectoryStream(Files.createDirectories(path.resolve(CLOSED)), "[!.]*" + LAST)) {
-                for (Path file : files) {
-                    refile(file);
-                }
+            if (Files.notExists(done)) {
+                refileAll();
+                WholeFile.write(done, "");
             }
-            WholeFile.write(done, "");
+            Optional<Sent> older = sentIn(olderFile(account, operation));
+            if (older.isPresent()) {
+                noteIfNewer(older.get(), LAST);
+            }
             return done;
         });
     }
 
-    private void refile(Path file) throws IOException {
-        Sent sent = sentIn(file).orElseThrow();
-        var spelt = new Encoder();
-        PaymentId.transferOf(meaningOf(sent.action().operation())).ifPresent(terms -> terms.encode(spelt));
-        // Not so for what is no payment, or is another network's.
-        if (file.equals(fileFor(sent.action().signer(), spelt.toBytes(), LAST))) {
-            noteIfNewer(sent, LAST);
+    private void refileAll() throws IOException {
+        try (var files = Files.newDirectoryStream(Files.createDirectories(path.resolve(CLOSED)), "[!.]*" + LAST)) {
+            for (Path file : files) {
+                Optional<Sent> sent;
+                try {
+                    sent = sentIn(file);
+                } catch (IOException _) {
+                    continue; // It stops only its own repeat, which finds it by its name.
+                }
+                Action action = sent.orElseThrow().action();
+                // Not so for what is no payment, or is another network's.
+                if (file.equals(olderFile(action.signer(), action.operation()))) {
+                    noteIfNewer(sent.get(), LAST);
+                }
+            }
         }
+    }
+
+    /** For what is no payment, one that does not exist. */
+    private Path olderFile(long account, Operation operation) {
+        var spelt = new Encoder();
+        PaymentId.transferOf(meaningOf(operation)).ifPresent(terms -> terms.encode(spelt));
+        return fileFor(account, spelt.toBytes(), LAST);
     }
 
     private static long positionOf(Optional<Sent> done) {

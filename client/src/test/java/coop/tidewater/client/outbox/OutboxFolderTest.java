@@ -1,6 +1,7 @@
 package coop.tidewater.client.outbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
@@ -30,6 +31,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OutboxFolderTest {
+    private static final Hash STORED_NETWORK =
+            Hash.fromHex("5ee70c1abef38cc1d46fc0dac61f9bd818007de14caaa59e87d2696239c74ad1");
+
     @Test
     void ofEqualActionsThatAreSignedTogetherOneIsKeptAndItIsNotForgotten(@TempDir Path path) throws Exception {
         var folder = new OutboxFolder(path, Hash.ZERO);
@@ -68,18 +72,12 @@ class OutboxFolderTest {
 
     @Test
     void aFolderOfVersion4StillKnowsItsPaymentsInAnySpelling(@TempDir Path path) throws IOException {
-        Path stored = Path.of("../migrate/fixtures/outboxes-4/java");
-        try (Stream<Path> files = Files.walk(stored)) {
-            for (Path file : files.skip(1).toList()) {
-                Files.copy(file, path.resolve(stored.relativize(file)));
-            }
-        }
+        copyFolderOfVersion4(path);
         // Another network's client must not take them for its own.
         var another = new OutboxFolder(path, Hash.ZERO);
-        another.refileOlderPayments();
-        var folder = new OutboxFolder(
-                path, Hash.fromHex("5ee70c1abef38cc1d46fc0dac61f9bd818007de14caaa59e87d2696239c74ad1"));
-        folder.refileOlderPayments();
+        another.refileOlderPayments(0, new Operation.Transfer(3, 3));
+        var folder = new OutboxFolder(path, STORED_NETWORK);
+        folder.refileOlderPayments(0, new Operation.Transfer(3, 3));
 
         long position = 5;
         for (Operation repeat : List.of(
@@ -95,6 +93,45 @@ class OutboxFolderTest {
         assertThat(folder.pending(action -> folder.asksFor(action, new Operation.Transfer(2, 12, "no. 7"))))
                 .hasSize(1);
         assertThat(folder.lastDone(0, new Operation.Transfer(3, 3))).isEmpty();
+    }
+
+    @Test
+    void whatVersion4PaysFromTheFolderLaterIsKnownToo(@TempDir Path path) throws IOException {
+        var folder = new OutboxFolder(path, STORED_NETWORK);
+        var payment = new Operation.Transfer(3, 2, "Eggs");
+        folder.refileOlderPayments(0, payment);
+        copyFolderOfVersion4(path);
+
+        folder.refileOlderPayments(0, payment);
+
+        assertThat(folder.lastDone(0, payment)).isPresent();
+    }
+
+    @Test
+    void aDamagedFileOfVersion4StopsOnlyItsOwnPayment(@TempDir Path path) throws IOException {
+        copyFolderOfVersion4(path);
+        try (var files = Files.newDirectoryStream(path.resolve("closed"), "*.last")) {
+            for (Path file : files) {
+                Files.writeString(file, "0");
+            }
+        }
+        var folder = new OutboxFolder(path, STORED_NETWORK);
+
+        folder.refileOlderPayments(0, new Operation.Transfer(3, 3));
+
+        assertThatThrownBy(() -> folder.refileOlderPayments(0, new Operation.Transfer(3, 1)))
+                .hasMessageContaining("is damaged");
+    }
+
+    private static void copyFolderOfVersion4(Path into) throws IOException {
+        Path stored = Path.of("../migrate/fixtures/outboxes-4/java");
+        try (Stream<Path> files = Files.walk(stored)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Path copy = into.resolve(stored.relativize(file));
+                Files.createDirectories(copy.resolveSibling(""));
+                Files.copy(file, copy);
+            }
+        }
     }
 
     private static boolean keepFirst(OutboxFolder folder, Action action) throws IOException {
