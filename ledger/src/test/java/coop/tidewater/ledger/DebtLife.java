@@ -108,6 +108,7 @@ final class DebtLife {
             wasVersion2Long = Claim.dayAt(town.nowMillis()) - firstDayOfVersion2 > Claim.KEPT_DAYS;
         }
         enact(new Change.Upgrade(version, 0));
+        model.isInVersion5 = version >= Version.FIFTH;
         if (version == Version.FOURTH) {
             long second = town.nowMillis() / 1000 + 1;
             town.order(ledger);

@@ -78,6 +78,7 @@ final class DebtModel {
 
     long lastSecondOfVersion1 = -1;
     boolean haveQuotasBeenFull;
+    boolean isInVersion5;
 
     ModelTab tab(long debtor, long creditor, String name) {
         return tabs.computeIfAbsent(
@@ -580,7 +581,12 @@ final class DebtModel {
                 && tab.rent != null
                 && key.month() >= tab.rent.heldFrom
                 && !tab.outlastsItsMandate(key.month());
-        if (isNotYetOwed || inAll > debt.amount - debt.paid || !debt.isOpen()) {
+        boolean passesOneOver = isInVersion5
+                && key.isOfRent()
+                && inAll == debt.amount - debt.paid
+                && tab.rent != null
+                && tab.hasAMonthNotYetOwedBefore(key.month());
+        if (isNotYetOwed || passesOneOver || inAll > debt.amount - debt.paid || !debt.isOpen()) {
             return REFUSED.or(Verdict.ALREADY_PAID, debt.isSettled());
         }
         return done(() -> {

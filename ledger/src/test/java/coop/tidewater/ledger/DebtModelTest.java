@@ -41,6 +41,17 @@ class DebtModelTest {
     }
 
     @Test
+    void soDoesVersion5AfterIt() {
+        seeds().filter(seed -> seed % 2 == 0)
+                .forEach(seed -> agreesIn(seed, () -> {
+                    var life = new DebtLife(seed, Version.FOURTH, _ -> {});
+                    IntStream.range(0, STEPS / 3).forEach(_ -> life.step());
+                    life.upgrade(Version.FIFTH);
+                    return life;
+                }));
+    }
+
+    @Test
     void alsoAfterAnUpgradeFromEachOlderVersion() {
         // The further seeds each found a mistake, which the journal describes.
         LongStream.concat(

@@ -190,6 +190,13 @@ final class ModelTab {
         return months.tailMap(month).values().stream().anyMatch(Debt::isSettled);
     }
 
+    /** One of its rent that has not begun, or awaits confirmation. */
+    boolean hasAMonthNotYetOwedBefore(long month) {
+        return month > Math.max(nextMonth(), lastOpenMonth + 1)
+                || months.headMap(month).keySet().stream()
+                        .anyMatch(earlier -> earlier >= rent.heldFrom && !outlastsItsMandate(earlier));
+    }
+
     boolean outlastsItsMandate(long month) {
         return months.get(month).isFirm || hasSettledFrom(month);
     }
