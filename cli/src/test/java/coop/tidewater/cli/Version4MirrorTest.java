@@ -4,7 +4,13 @@ import static coop.tidewater.cli.PortCaller.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.client.LedgerClient;
+import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
+import coop.tidewater.mirror.sql.Database;
+import coop.tidewater.mirror.sql.DatabaseAddress;
+import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Fence;
+import coop.tidewater.protocol.crypto.SigningKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,9 +89,42 @@ class Version4MirrorTest extends StoredNetworks {
                 Till till = tillOf(client, wallet.path())) {
             requireAnswers(till, List.of("kept"), List.of("lost", "later"));
             assertThat(till.pay("same-price", transfer(0, 1, 3, "")).toString()).contains("\"status\":200");
-            assertThat(till.gap()).isEmpty();
+            assertThat(till.gap()).isPresent();
         }
         assertThat(commons("balance bob")).contains("1,021");
+    }
+
+    @Test
+    void aPaymentByHandBeforeTheLastReceiptIsNoLostKey() throws IOException, InterruptedException {
+        // As if it had never been lost, and had paid once more after the payment by hand.
+        try (var store = new Database(new DatabaseAddress.Sqlite(Till.storeIn(wallet.path())))) {
+            store.run("delete from unfiled");
+            store.run("update newest_receipts set time = time + 3600000");
+            store.commit();
+        }
+        try (LedgerClient client = wallet.clientOf(wallet.network(), Patience.STANDARD);
+                Till till = tillOf(client, wallet.path())) {
+            assertThat(till.gap()).isEmpty();
+        }
+    }
+
+    @Test
+    void anUpgradeThatWasTakenBackPaysNoKeyAgain() throws IOException, InterruptedException {
+        byte[] before = Files.readAllBytes(Till.storeIn(wallet.path()));
+        try (LedgerClient client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {
+            try (Till till = tillOf(client, wallet.path())) {
+                assertThat(till.pay("new", transfer(0, 1, 7, "")).toString()).contains("\"status\":200");
+            }
+            // As version 4's port does at a start.
+            SigningKey key = wallet.key("alice").secret();
+            long number = Fence.numberAbove(client.member(0, key).join().nextNumber());
+            Action fence = new Member(client.verifier().network(), 0, key, number, client.clock()).sign(new Fence());
+            assertThat(client.submit(fence).join().outcome().succeeded()).isTrue();
+
+            try (Till till = tillOf(client, Till.putBack(before, wallet.path()))) {
+                assertThat(till.pay("new", transfer(0, 1, 7, "")).toString()).contains("cannot-tell");
+            }
+        }
     }
 
     private void requireAnswers(Till till, List<String> known, List<String> lacking)

@@ -31,7 +31,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Puts a {@link Fence} before all that a key has signed so far, and then finds out whether the store has all that earlier runs did for that
@@ -165,10 +167,14 @@ record Fencing(LedgerClient client, KeyedStore store, long account, SigningKey k
         } else if (lacksKeys || known.gap().isPresent()) {
             store.adopt(account, new Records(changed, gap, List.of()));
         } else {
-            List<OlderPayment> unfiled = OlderPayments.find(client, account, key.publicKey(), older.get());
-            store.adopt(
-                    account,
-                    new Records(changed, gapIf(!unfiled.isEmpty(), fence, Gap.Extent.OLDER_PAYMENTS), unfiled));
+            Set<Long> fences = known.fences().stream().map(KnownFence::number).collect(Collectors.toSet());
+            Optional<List<OlderPayment>> found =
+                    OlderPayments.find(client, account, key.publicKey(), older.get(), fences);
+            List<OlderPayment> unfiled = found.orElse(List.of());
+            gap = found.isEmpty()
+                    ? gapIf(true, fence, Gap.Extent.ANY_KEY)
+                    : gapIf(!unfiled.isEmpty(), fence, Gap.Extent.OLDER_PAYMENTS);
+            store.adopt(account, new Records(changed, gap, unfiled));
         }
     }
 

@@ -107,7 +107,7 @@ final class KeyedPayer implements AutoCloseable {
             outbox.reserveFrom(fencing.account(), NumberRange.ceilingOf(numbers.fence()), 1);
         }
         KeyedStore.Records records = fencing.store().recordsOf(fencing.account());
-        records.gap().filter(gap -> gap.extent() == Gap.Extent.ANY_KEY).ifPresent(onGap);
+        records.gap().filter(gap -> gap.extent() != Gap.Extent.ACCEPTED).ifPresent(onGap);
         return new Checked(numbers, records.gap(), new OlderPayments(records.olderPayments()), fencing.key());
     }
 

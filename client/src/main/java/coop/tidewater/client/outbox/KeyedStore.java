@@ -67,8 +67,13 @@ public interface KeyedStore {
     /** A payment from the time of version 4's port, which is under no key here. That port ended each expiry in a mark of the key. */
     record OlderPayment(PublicKey key, int mark, long payee, long amount) {}
 
-    /** What version 4's port had stored of one account, with the time of its newest receipt, or 0. */
-    record OlderActions(Set<Long> numbers, Set<PublicKey> keys, long newestMillis) {}
+    /**
+     * What version 4's port had stored of one account.
+     *
+     * @param newestMillis the time of its newest receipt, or 0
+     * @param unfiled the positions of payments that it had found under no key
+     */
+    record OlderActions(Set<Long> numbers, Set<PublicKey> keys, long newestMillis, Set<Long> unfiled) {}
 
     /** What is stored of one account, beside its keys. */
     record Records(List<KnownFence> fences, Optional<Gap> gap, List<OlderPayment> olderPayments) {}

@@ -10,14 +10,18 @@ import coop.tidewater.client.outbox.KeyedStore.OlderPayment;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Fence;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
+import coop.tidewater.protocol.statement.StatementLine;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import javax.crypto.Mac;
@@ -43,20 +47,40 @@ final class OlderPayments {
         this.byTerms = unfiled.stream().collect(Collectors.groupingBy(paid -> new Terms(paid.payee(), paid.amount())));
     }
 
-    /** Once for each account, after a fence. It blocks. */
-    static List<OlderPayment> find(LedgerClient client, long account, PublicKey key, OlderActions filed) {
+    /**
+     * Once for each account, after a fence. It blocks.
+     *
+     * @param fences that the store knows
+     * @return empty if a later release has run since that store was written. Its payments have no marks
+     */
+    static Optional<List<OlderPayment>> find(
+            LedgerClient client, long account, PublicKey key, OlderActions filed, Set<Long> fences) {
         long sinceMillis = Math.min(filed.newestMillis(), client.clock().newestBlockMillis() - REMEMBERED.toMillis());
-        return Statement.unopened(client, account)
+        // Any other was signed while the port that wrote this store was at work, and so by hand.
+        Predicate<StatementLine> mayBeLost = line ->
+                line.timeMillis() >= filed.newestMillis() || filed.unfiled().contains(line.position());
+        Predicate<StatementLine> mayBeOfALaterRun = line -> NumberRange.isTagged(line.number())
+                && line.flow() == StatementLine.Flow.NONE
+                && line.verdict() == Verdict.DONE
+                && !fences.contains(line.number());
+        List<Action> unfiled = Statement.unopened(client, account)
                 .takeWhile(line -> line.timeMillis() >= sinceMillis)
                 .filter(line ->
                         Fence.isHighEnough(line.number(), 0) && !filed.numbers().contains(line.number()))
+                .filter(mayBeOfALaterRun.or(mayBeLost.and(line -> !fences.contains(line.number()))))
                 .gather(Gatherers.mapConcurrent(READS_AT_ONCE, line ->
                         (Action) client.entryAt(line.position()).join().transaction()))
-                .filter(action -> Fence.canStop(action)
-                        && (action.key().equals(key) || filed.keys().contains(action.key())))
+                .filter(action -> action.key().equals(key) || filed.keys().contains(action.key()))
+                .toList();
+        if (unfiled.stream()
+                .anyMatch(action -> action.operation() instanceof Fence && NumberRange.isTagged(action.number()))) {
+            return Optional.empty();
+        }
+        return Optional.of(unfiled.stream()
+                .filter(Fence::canStop)
                 .flatMap(action -> paymentOf(action).stream())
                 .distinct()
-                .toList();
+                .toList());
     }
 
     private static Optional<OlderPayment> paymentOf(Action action) {

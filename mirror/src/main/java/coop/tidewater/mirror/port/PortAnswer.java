@@ -37,7 +37,7 @@ record PortAnswer(int status, ObjectNode json) {
         };
     }
 
-    /** That may have been for this very key, if the store has lost it: the signer's statement does not show a treasury's payments. */
+    /** A treasury pays once on those terms, so a program must not take that refusal for an order that is unpaid. */
     private static boolean wasPaidByItsTreasury(Action action, Receipt receipt) {
         return receipt.outcome().verdict() == Verdict.ALREADY_PAID
                 && action.operation()
@@ -48,9 +48,10 @@ record PortAnswer(int status, ObjectNode json) {
 
     private static PortAnswer of(Action action, Receipt receipt) {
         Verdict verdict = receipt.outcome().verdict();
-        PortAnswer answer = verdict == Verdict.APPROVED
-                ? outcome(202, "approved")
-                : receipt.outcome().succeeded() ? outcome(200, "done") : outcome(402, "refused");
+        // No other action of a key's can apply: a store that cannot prove that gives no ending.
+        PortAnswer answer = new Ending.Applied(action, receipt).isNever(Ending.Earlier.NONE)
+                ? outcome(402, "refused")
+                : verdict == Verdict.APPROVED ? outcome(202, "approved") : outcome(200, "done");
         answer.json
                 .put("verdict", nameOf(verdict))
                 .put("detail", verdict.reason())

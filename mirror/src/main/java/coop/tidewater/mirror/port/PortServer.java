@@ -115,13 +115,12 @@ public final class PortServer implements AutoCloseable {
     }
 
     private static String warningOf(long account, KeyedStore.Gap gap) {
-        return ("%s may lack keys that %s has paid with, so a key that it does not know gets 409 unless it comes with the header %s."
-                        + " Once no program will repeat such a key from before now, restart with --accept-gap %s")
-                .formatted(
-                        STORE_FILE,
-                        AccountName.of(account),
-                        RUN_HEADER,
-                        gap.foundBy().name());
+        String what = gap.extent() == KeyedStore.Gap.Extent.ANY_KEY
+                ? "%s may lack keys that %s has paid with, so a key that it does not know gets 409"
+                : "version 4's %s lacks payments by %s, perhaps made by hand, so a few new keys for equal payments get 409";
+        return what.formatted(STORE_FILE, AccountName.of(account)) + " without the header " + RUN_HEADER
+                + ". Once no program will repeat a lost key, restart with --accept-gap "
+                + gap.foundBy().name();
     }
 
     private static String tokenIn(Path folder) throws IOException {

@@ -174,7 +174,11 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
                                     "select distinct key from older_actions where account = ?",
                                     row -> PublicKey.of(row.getBytes(1)),
                                     account)),
-                            time.getFirst()));
+                            time.getFirst(),
+                            new HashSet<>(sql.select(
+                                    "select position from older_lines where account = ?",
+                                    row -> row.getLong(1),
+                                    account))));
         });
     }
 
@@ -188,6 +192,7 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
         sql.await(() -> {
             sql.update("delete from older_accounts where account = ?", account);
             sql.update("delete from older_actions where account = ?", account);
+            sql.update("delete from older_lines where account = ?", account);
             return insert(account, more);
         });
     }

@@ -28,6 +28,7 @@ record StoreSchema(SharedCommits sql) {
             "create table older_accounts (account integer primary key, time integer not null)",
             "create table older_actions (account integer, number integer, key blob not null, primary key (account, number))"
                     + " without rowid",
+            "create table older_lines (account integer not null, position integer not null)",
             "create table older_payments (account integer not null, key blob not null, mark integer not null,"
                     + " payee integer not null, amount integer not null)");
 
@@ -69,6 +70,7 @@ record StoreSchema(SharedCommits sql) {
 
     private void carryOver(Set<Long> accounts) throws SQLException {
         sql.update("insert into older_accounts select signer, time from newest_receipts");
+        sql.update("insert into older_lines select signer, position from unfiled");
         for (long account : accounts) {
             sql.update("insert or ignore into older_accounts values (?, 0)", account);
         }
@@ -82,7 +84,7 @@ record StoreSchema(SharedCommits sql) {
                         action.key().bytes());
             }
         }
-        executeAll(List.of("drop table newest_receipts", "drop table if exists unfiled"));
+        executeAll(List.of("drop table newest_receipts", "drop table unfiled"));
     }
 
     private List<Signed> actionsAfter(long last) throws SQLException {
