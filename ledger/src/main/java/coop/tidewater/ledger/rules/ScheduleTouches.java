@@ -15,16 +15,14 @@ record ScheduleTouches(Touches others) {
     Stream<Places> of(Operation.OfSchedule operation) {
         return switch (operation) {
             case Operation.ProposeSchedule(ScheduledBatch part) ->
-                Stream.concat(
-                        ofTerms(part.schedule()),
-                        ofPieces(part.schedule(), part.batch().index()));
+                Stream.concat(ofTerms(part.schedule()), ofOwnPieces(part));
             case Operation.ApproveSchedule asked -> ofTerms(asked.schedule());
             case Operation.CancelSchedule(long _, Schedule schedule) ->
                 Stream.concat(ofTerms(schedule), ofStoredRows(schedule));
             case Operation.SendSchedule(ScheduledBatch part) ->
                 Stream.of(
                                 ofTerms(part.schedule()),
-                                ofPieces(part.schedule(), part.batch().index()),
+                                ofOwnPieces(part),
                                 part.schedule().payers().stream().flatMap(payer -> ofShare(part, payer)),
                                 ofEscrows(part.escrows()))
                         .flatMap(some -> some);
@@ -52,6 +50,12 @@ record ScheduleTouches(Touches others) {
                         .boxed()
                         .flatMap(batch -> ofPieces(schedule, batch))
                         .limit(count)));
+    }
+
+    private static Stream<Places> ofOwnPieces(ScheduledBatch part) {
+        return Stream.of(new Many(
+                part.schedule().payers().size() * ScheduledBatch.MAX_PIECES,
+                () -> ofPieces(part.schedule(), part.batch().index())));
     }
 
     /** Each piece may have a page to itself. */

@@ -470,7 +470,8 @@ public final class Touches {
         return from(Sorts.RENT_STOPS, rent.recipient(), () -> ClaimKey.of(payer, rent.name(), 0), 0);
     }
 
-    Stream<Places> ofBatch(long payer, String run, List<Operation.Transfer> rows) {
+    Stream<Places> ofBatch(long payer, String run, List<Operation.Transfer> packed) {
+        List<Operation.Transfer> rows = List.copyOf(packed);
         return Stream.concat(
                 Stream.concat(Stream.of(ofRun(payer, run)), ofPlainRows(payer, run, rows)),
                 Stream.concat(ofRows(payer, rows), ofRents(payer, rows)));

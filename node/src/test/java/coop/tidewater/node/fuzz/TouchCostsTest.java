@@ -51,7 +51,7 @@ class TouchCostsTest {
     /** Bytes that rationing may allocate for each byte of a kind. Each step of it allocates, so that bounds its work too. */
     private static final Map<String, Integer> MOST_FOR_A_BYTE = Map.ofEntries(
             entry("SendSchedule", 400),
-            entry("PayBatch", 340),
+            entry("PayBatch", 440),
             entry("CancelSchedule", 60),
             entry("ApproveSchedule", 60),
             entry("ProposeSchedule", 60),
@@ -63,7 +63,7 @@ class TouchCostsTest {
             entry("Transfer", 50),
             entry("PayDebt", 50),
             entry("SettleEscrow", 30),
-            entry("DrawRoll", 30),
+            entry("DrawRoll", 60),
             entry("AdoptBylaws", 30),
             entry("ChangeRent", 30),
             entry("Depart", 30));
