@@ -22,6 +22,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What Byzantine operators gain by lists, proxies and new keys together. */
 class HostileOperatorsTest {
@@ -139,5 +140,24 @@ class HostileOperatorsTest {
 
         assertThat(chamber.ledger.applied().position() - before).isBetween(600L, 1500L);
         assertThat(chamber.as(0, vote)).isEqualTo(Verdict.DONE);
+    }
+
+    /** Each takes a fifth of a millisecond, and the ration counts none of them. */
+    @Test
+    @ExpectedToFail(
+            value = "v5-n-95: nothing limits the operators' votes in one block",
+            withExceptions = AssertionError.class)
+    void norCanTheyAllBeCastInOneBlock() {
+        var change = new Change.ScaleBudgets(Quota.POSTS, 100);
+        for (int each = 0; each < Proposal.MAX_OPEN_PER_OPERATOR; each++) {
+            allAtOnce(IntStream.range(HONEST, SEATS), new Operation.Propose(change));
+        }
+        long before = chamber.ledger.applied().position();
+
+        allAtOnce(
+                IntStream.range(0, 2_000).map(vote -> HONEST + vote % (SEATS - HONEST)),
+                new Operation.Approve(0, change));
+
+        assertThat(chamber.ledger.applied().position() - before).isLessThan(1_000);
     }
 }

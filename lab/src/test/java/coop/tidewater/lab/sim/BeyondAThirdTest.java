@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is still saved once over a third of the seats lose their disks together. */
 class BeyondAThirdTest {
@@ -408,6 +409,25 @@ class BeyondAThirdTest {
         network.run(100_000);
 
         requireAllBackBut(List.of(5L), network);
+    }
+
+    /** One seat's shards and another's backup are just enough. */
+    @Test
+    @ExpectedToFail(
+            value = "v5-n-47: an erasure destroys the shard that a backup needs",
+            withExceptions = AssertionError.class)
+    void aBackupStillSufficesOnceATextHasBeenErasedFromTheRemains() {
+        ShardedNetwork network = withHistory(4, 0);
+        ShardDisk backup = network.peers.get(1).shards.copy();
+        loseTheShardsFrom(1, network);
+        network.run(60_000);
+        network.erase(5);
+        pass(90, network);
+
+        putBack(backup, network.peers.get(1));
+        network.run(200_000);
+
+        assertThat(readablePosts(network)).hasSize(2 * Post.PER_PAGE - 1);
     }
 
     @Test
