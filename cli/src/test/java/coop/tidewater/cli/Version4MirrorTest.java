@@ -106,6 +106,8 @@ class Version4MirrorTest extends StoredNetworks {
                 Till till = tillOf(client, wallet.path())) {
             assertThat(till.gap()).isEmpty();
         }
+        assertThat(new MirroredTables(Till.storeIn(wallet.path()).toString()).rows("select * from older_payments"))
+                .isEmpty();
     }
 
     @Test

@@ -47,14 +47,10 @@ record StoreSchema(SharedCommits sql) {
             throw new SQLException("it has the payments of another network. Use a folder for each");
         }
         if (!has("runs")) {
-            // Two copies of one older store must get the same.
-            long identity = sql
-                    .select(
-                            "select key, request from operations order by rowid limit 1",
-                            row -> Hash.fromBytes(row.getBytes(2)).first()
-                                    ^ row.getString(1).hashCode())
-                    .stream()
+            // Two copies of one older store must get the same, and two tills, each with a key of its own, must not.
+            long identity = actionsAfter(0).stream()
                     .findFirst()
+                    .map(first -> Hash.of(first.action.key().bytes()).first())
                     .orElseGet(new SecureRandom()::nextLong);
             executeAll(OF_VERSION_5);
             sql.update("insert into identity values (?)", identity);
