@@ -208,6 +208,10 @@ public record NetworkChecks(
         if (spare < 0) {
             return Finding.fail(text + ". That is too few to order anything");
         }
+        // Nodes that only dial out meet at one that takes calls, so one such must remain.
+        boolean hasAddress = roster.seats().stream()
+                .anyMatch(seat -> seat.id() == config.id() && !addressOf(seat).equals(Seat.NO_ADDRESS));
+        spare = Math.clamp(others.size() - silent.size() + (hasAddress ? 1 : 0) - 1L, 0, spare);
         text += ". The network can lose " + spare + " more";
         return spare > 0 && silent.isEmpty() ? Finding.ok(text) : Finding.warn(text);
     }
