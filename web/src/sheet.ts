@@ -2,11 +2,10 @@
 import type { RegisterRow } from "./register.ts";
 import { type Row, RowReference } from "./row.ts";
 import { PersonsName } from "./run-id.ts";
-import { sharesOf } from "./shares.ts";
 import { ACCOUNT_FORM, accountIn, demand, intact, textIn } from "./sheet/cells.ts";
-import { headingsIn, type SheetKind } from "./sheet/headings.ts";
-import { areAlike } from "./sheet/measure.ts";
+import { fold, headingsIn, type SheetKind } from "./sheet/headings.ts";
 import { type Dialect, readSheet, type SheetRow } from "./sheet/reader.ts";
+import { WEIGHT_HEADINGS, WEIGHTS, Weights } from "./sheet/weights.ts";
 import { Unit } from "./unit.ts";
 
 export type { Dialect };
@@ -27,6 +26,9 @@ const payments = (unit: Unit): SheetKind<"account" | "credits" | "reference" | "
   summed: "credits",
 });
 
+const LIKE_A_BALANCE = /balance|amount|saldo|solde|debt|arrears|(brought|carried)forward|^(owe[ds]|credit|debits?)$/;
+const A_CURRENCY = /^((in)?(eur|euros?|gbp|usd|chf|pounds|dollars)|\(?\p{Sc}\)?)$/u;
+
 const people = (unit: Unit): SheetKind<"name" | "firstname" | "surname" | "balance" | "limit"> => ({
   columns: {
     name: { otherHeadings: ["membername", "fullname", "member", "lastname", "surname", "familyname"] },
@@ -34,7 +36,7 @@ const people = (unit: Unit): SheetKind<"name" | "firstname" | "surname" | "balan
     surname: { otherHeadings: ["lastname", "familyname"], isOptional: true },
     balance: {
       otherHeadings: headingsIn(unit, "balance", "openingbalance", "credits", "amount"),
-      doubtful: /balance|amount|saldo|solde|debt|arrears|(brought|carried)forward|^(owe[ds]|credit|debits?)$/,
+      doubtful: new RegExp(`${LIKE_A_BALANCE.source}|${A_CURRENCY.source}|^(?=.)${fold(unit.plural)}$`, "u"),
       isOptional: true,
     },
     limit: { otherHeadings: headingsIn(unit, "limit", "creditlimit"), doubtful: /limit|overdraft/, isOptional: true },
@@ -43,12 +45,15 @@ const people = (unit: Unit): SheetKind<"name" | "firstname" | "surname" | "balan
 });
 
 /** A row of payments without its amount. */
-function payeeIn({ cell, value }: SheetRow<"account" | "reference" | "paid by" | "held">): Omit<Row, "amount"> {
+function payeeIn({
+  cell,
+  value,
+  headingOf,
+}: SheetRow<"account" | "reference" | "paid by" | "held">): Omit<Row, "amount"> {
   const recipient = accountIn(value("account"));
-  demand(
-    !ACCOUNT_FORM.test(value("paid by")) && !/^(yes|y|true|1)$/i.test(value("held")),
-    "it names its payer or is held, so it is for 'commons schedule add'",
-  );
+  const answer = /^(?:(yes|y|true|1)|no|n|false|0|)$/i.exec(value("held"));
+  demand(answer, `'${value("held")}' is neither yes nor no, in the column '${headingOf("held")}'`);
+  demand(!value("paid by") && !answer[1], "it names its payer or is held, so it is for 'commons schedule add'");
   const reference = textIn(cell("reference"), "reference").normalize("NFC");
   if (!reference) return { recipient };
   RowReference.encode(reference);
@@ -66,29 +71,6 @@ export async function rowsOfSheet(file: Uint8Array, unit: Unit, dialect: Dialect
   return rows;
 }
 
-const WEIGHTS = new Unit("weight", "weight", "", 6);
-
-/** A heading may end in a label, as "Area (m2)" does. */
-const WEIGHT_HEADINGS = [
-  "weight",
-  "weights",
-  "hours",
-  "hoursworked",
-  "share",
-  "shares",
-  "area",
-  "floorarea",
-  "patronage",
-  "percent",
-  "percentage",
-].flatMap((heading) => [
-  heading,
-  ...["h", "hrs", "m2", "sqm", "ft2", "sqft", "kg", "credits", "eur", "gbp", "usd", "chf"].flatMap((label) => [
-    heading + label,
-    `${heading}in${label}`,
-  ]),
-]);
-
 /** Payments that add up to the total, by the sheet's weights. A row whose share is nothing is left out. */
 export async function sharesOfSheet(file: Uint8Array, total: bigint, dialect: Dialect = {}): Promise<Row[]> {
   const { account, credits: _, ...optional } = payments(WEIGHTS).columns;
@@ -97,27 +79,14 @@ export async function sharesOfSheet(file: Uint8Array, total: bigint, dialect: Di
     key: { column: "account", form: ACCOUNT_FORM },
     summed: "weight",
   };
-  const firstLines = new Map<string, number>();
-  const rows = await readSheet(file, weighted, WEIGHTS, dialect, (row) => {
-    const weight = row.amountOrZero("weight");
-    demand(weight >= 0n, "a weight is not negative");
-    if (weight > 0n) {
-      const label = row.labelOf("weight");
-      for (const [earlier, line] of firstLines)
-        demand(
-          areAlike(label, earlier),
-          `its weight is not in the same unit as that of line ${line}: write them all alike`,
-        );
-      if (!firstLines.has(label)) firstLines.set(label, row.line);
-    }
-    return { payee: payeeIn(row), weight };
+  const weights = new Weights();
+  const payees = await readSheet(file, weighted, WEIGHTS, dialect, (row) => {
+    weights.add(row);
+    return payeeIn(row);
   });
-  const shares = sharesOf(
-    total,
-    rows.map(({ weight }) => weight),
-  );
-  return rows
-    .map(({ payee }, place) => ({ ...payee, amount: shares[place] as bigint }))
+  const shares = weights.sharesOf(total);
+  return payees
+    .map((payee, place) => ({ ...payee, amount: shares[place] as bigint }))
     .filter(({ amount }) => amount > 0n);
 }
 
@@ -135,14 +104,16 @@ const rentRoll = (unit: Unit): SheetKind<"ledger account" | "rent"> => ({
 export async function rentsOfSheet(file: Uint8Array, unit: Unit, dialect: Dialect = {}) {
   const seen = new Set<bigint>();
   const rows = await readSheet(file, rentRoll(unit), unit, dialect, ({ value, amountOrZero }) => {
-    const [tenant, amount] = [accountIn(value("ledger account")), amountOrZero("rent")];
+    const amount = amountOrZero("rent");
     demand(amount >= 0n, "a rent is not negative");
-    demand(amount === 0n || !seen.has(tenant), "an earlier row has the same account: add them up, or use another name");
-    if (amount > 0n) seen.add(tenant);
-    return { tenant, amount };
+    if (amount === 0n) return [];
+    const tenant = accountIn(value("ledger account"));
+    demand(!seen.has(tenant), "an earlier row has the same account: add them up, or use another name");
+    seen.add(tenant);
+    return [{ tenant, amount }];
   });
   demand(seen.size > 0, "the file has no rents");
-  return rows.filter(({ amount }) => amount > 0n);
+  return rows.flat();
 }
 
 /** Who has which account, by a sheet that never leaves this device, such as a register that has been given its accounts. */
@@ -154,6 +125,7 @@ export async function namesOfSheet(file: Uint8Array, dialect: Dialect = {}): Pro
   };
   const names = new Map<bigint, string>();
   await readSheet(file, kind, Unit.CREDITS, dialect, (row) => {
+    if (!row.value("ledger account")) return;
     const [account, whole] = [accountIn(row.value("ledger account")), nameIn(row)];
     demand((names.get(account) ?? whole) === whole, "an earlier row has another name for that account");
     names.set(account, whole);
@@ -194,7 +166,7 @@ function nameIn(row: SheetRow<"name" | "firstname" | "surname">): string {
   const text = (column: "name" | "firstname" | "surname") => textIn(row.cell(column), column);
   const [first, name, last] = [text("firstname"), text("name"), text("surname")];
   const holds = (part: string) => wordsOf(name).includes(wordsOf(part));
-  const whole = `${holds(first) && name !== first ? "" : first} ${name} ${holds(last) ? "" : last}`
+  const whole = `${holds(first) && name !== first && name !== last ? "" : first} ${name} ${holds(last) ? "" : last}`
     .trim()
     .normalize("NFC");
   demand(/\p{L}/u.test(whole), "it has no name");

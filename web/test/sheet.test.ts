@@ -6,6 +6,7 @@ import {
   type Dialect,
   parseKeyFile,
   registerOfSheet,
+  rentsOfSheet,
   rowsOfSheet,
   sharesOfSheet,
   statementAsCsv,
@@ -25,6 +26,7 @@ interface Case {
   decimals?: number;
   told?: Dialect;
   isRegister?: boolean;
+  isRents?: boolean;
   /** The total, for a sheet of weights. */
   share?: number;
   rows?: string;
@@ -36,8 +38,9 @@ interface Case {
 const bytesOf = (file: string) => readFileSync(new URL(`sheets/${file}`, import.meta.url));
 const cases: Case[] = JSON.parse(bytesOf("cases.json").toString());
 const fileOf = ({ text = "", encoding, file }: Case) => (file ? bytesOf(file) : Buffer.from(text, encoding));
-async function read(file: Uint8Array, { decimals, told, isRegister, share }: Case): Promise<string> {
+async function read(file: Uint8Array, { decimals, told, isRegister, isRents, share }: Case): Promise<string> {
   const unit = decimals ? new Unit("EUR", "EUR", "€", decimals) : Unit.CREDITS;
+  if (isRents) return (await rentsOfSheet(file, unit, told)).map((row) => `${row.tenant}: ${row.amount}`).join(", ");
   const rows = isRegister
     ? (await registerOfSheet(file, unit, told)).rows.map((row) => `${row.name}: ${row.balance} ${row.creditLimit}`)
     : (await (share ? sharesOfSheet(file, BigInt(share), told) : rowsOfSheet(file, unit, told))).map((row) =>

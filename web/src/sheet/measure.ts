@@ -3,6 +3,8 @@ const TIME = /^(\d{1,6}):([0-5]\d)(?::00)?(?: ?h)?$/;
 /** No number begins with a mark right after a letter: Rs.500 is seldom half a rupee. */
 const LABELLED =
   /^([\p{L}\p{Sc}%]{1,4}(?:\. )?)? *((?:\d|(?<!\p{L})[.,]).{0,80}?)(?<=\d) *([\p{L}\p{Sc}%][\p{L}\p{Sc} ./]{0,15}(?:(?<=m|ft)[23\u00b2\u00b3])?)?$/su;
+/** In anything shorter, a capital may change the scale, as from 5m to 5M. */
+const WORD = /\p{L}{4,}/gu;
 
 /** A time's number is in minutes. The label is the same for "1 hour" and "2 Hours". */
 export function measureOf(written: string): { number: string; label: string } {
@@ -10,7 +12,7 @@ export function measureOf(written: string): { number: string; label: string } {
   const [, hours, minutes] = TIME.exec(text) ?? [];
   if (hours) return { number: String(60 * Number(hours) + Number(minutes)), label: "h:mm" };
   const [, before = "", number = written, after = ""] = LABELLED.exec(text) ?? [];
-  const label = (before + after).normalize("NFKC").toLowerCase();
+  const label = (before + after).normalize("NFKC").replace(WORD, (word) => word.toLowerCase());
   return { number, label: label.replace(/[ .]|(?<=\p{L}{2})s\.?$/gu, "") };
 }
 

@@ -5,8 +5,9 @@ import { isOldOrLockedWorkbook, isWorkbook, linesOfText, SEPARATORS, type SheetL
 import { type Column, columnsNamedBy, fold, placesOf, requiredOf, type SheetKind } from "./headings.ts";
 import { measureOf } from "./measure.ts";
 import { RivalColumns } from "./rivals.ts";
-import { addressOf, inPercentIfShownSo, requireShownAs, shownNumber, storedAmount } from "./stored-cell.ts";
+import { addressOf, onTheScaleShown, requireShownAs, shownNumber, storedAmount } from "./stored-cell.ts";
 import { StrayRows } from "./strays.ts";
+import { checkOfUnreadTerms } from "./terms.ts";
 import { type Worksheet, worksheetsOf } from "./workbook.ts";
 
 const MAX_TITLE_ROWS = 50;
@@ -51,6 +52,7 @@ export interface SheetRow<Name> {
   amount(column: Name): bigint;
   /** For a column in which nothing is written as an empty cell or, as accountants do, as a dash. */
   amountOrZero(column: Name): bigint;
+  headingOf(column: Name): string;
   /** What a measure is in. */
   labelOf(column: Name): string;
   readonly line: number;
@@ -134,6 +136,7 @@ async function findHeader(
 class Body<Name extends string> {
   readonly #places = new Map<string, number>();
   readonly #rivals: RivalColumns;
+  readonly #requireNoTerms: (line: SheetLine) => void;
   readonly #strays: StrayRows;
   #sum = 0n;
   #sumAtLastTotal = 0n;
@@ -157,7 +160,7 @@ class Body<Name extends string> {
   ) {
     for (const [name, column] of Object.entries<Column>(kind.columns)) {
       const [place = -1, ...others] = placesOf(name, column, header);
-      const doubtful = header.cells.find((heading) => column.doubtful?.test(fold(heading)));
+      const doubtful = header.cells.find((heading) => column.doubtful?.test(fold(heading) || heading));
       demand(others.length === 0, `two columns could be the ${name}: rename one`);
       demand(
         place >= 0 || !doubtful,
@@ -172,6 +175,7 @@ class Body<Name extends string> {
       this.#places.set(name, place);
     }
     this.#rivals = new RivalColumns(kind, header, this.#placeOf(kind.summed));
+    this.#requireNoTerms = checkOfUnreadTerms(kind, header, [...this.#places.values()]);
     this.#strays = new StrayRows(header, this.#placeOf(requiredOf(kind)[0]?.[0] as Name), this.#placeOf(kind.summed));
   }
 
@@ -218,7 +222,7 @@ class Body<Name extends string> {
       const { isMeasure } = this.kind.columns[column];
       const bare = (seen: string) => (isMeasure ? measureOf(seen).number : seen);
       const amount =
-        (stored && storedAmount(isMeasure ? inPercentIfShownSo(stored) : stored, this.unit)) ??
+        (stored && storedAmount(isMeasure ? onTheScaleShown(stored) : stored, this.unit)) ??
         writtenAmount(bare(text), this.unit, () => this.#decimalMark());
       if (stored) requireShownAs(stored, addressOf(line.number, place), amount, this.unit, bare);
       return amount;
@@ -231,6 +235,7 @@ class Body<Name extends string> {
       value: (column) => cell(column, false),
       amount,
       line: line.number,
+      headingOf: (column) => this.cell(this.header, column),
       labelOf: (column) => {
         const stored = line.stored?.[this.#placeOf(column)];
         return measureOf((stored && shownNumber(stored)) ?? cell(column, false)).label;
@@ -298,6 +303,7 @@ class Body<Name extends string> {
         this.#checkRowOfNames(line, amount ?? 0n);
         this.#strays.note(line, gap);
       }
+      this.#requireNoTerms(line);
       this.#rivals.note(line, amount ?? 0n);
       this.#sum += amount ?? 0n;
       if (amount) this.#rowsWithAmounts++;

@@ -8,6 +8,12 @@ const BESIDE_CREDITS = /amount|balance|^debits?$/;
 /** What else a register says of its members in money. */
 const OTHER_THAN_A_BALANCE =
   /^(shares?|rent|fees?|dues|deposit|subscription|limit|directdebit|(week|month|year)ly\p{L}*|annual\p{L}*)amount$/u;
+/** By the column that is read, the headings that may be another version of it, as "New rent" is. Words below them are none. */
+const VERSIONS: Readonly<Record<string, RegExp>> = {
+  credits: /^(?!.*(gross|tax|vat|fee|deduct|withheld|discount|previous|last|old|todate|ytd)).*(amount|credits).*$/,
+  rent: /^(?!old|previous|last|.*(arrears|deposit|day$|date$|ref)).*(?<!cur|pa|ffe)rent.*$/,
+  weight: /^(?!.*(holder|code$|date$|price|certificate)).*(weight|hours|share|area|patronage|percent).*$/,
+};
 /** A column that says which amounts are debts. */
 const SIGNS = /^(drcr|crdr|debitcredit|creditdebit)$/;
 const DEBIT = /^(d|dr|debit)$/;
@@ -20,6 +26,7 @@ const NO_AMOUNT = /^((yes|y|no|n|true|false)?|\d+[-. ]+\p{L}+[-., ]+\d+|\d+([-/]
  */
 export class RivalColumns {
   readonly #rivals: number[] = [];
+  readonly #versions: number[] = [];
   readonly #signs: number[] = [];
   #complaint = "";
 
@@ -38,6 +45,7 @@ export class RivalColumns {
     for (const [place, heading] of folded.entries()) {
       if (SIGNS.test(heading)) this.#signs.push(place);
       else if (place !== amounts && isRival(heading)) this.#rivals.push(place);
+      else if (place !== amounts && VERSIONS[summed]?.test(heading)) this.#versions.push(place);
     }
   }
 
@@ -49,7 +57,8 @@ export class RivalColumns {
       if (isFormula(place) || !(amount < 0n ? DEBIT : CREDIT).test(fold(cells[place] ?? "")))
         this.#complaint ||= `the column '${headings[place]}' is not read: write each debt with a minus, and remove it`;
     }
-    for (const place of this.#rivals) {
+    const versions = this.#versions.filter((place) => isFormula(place) || /\p{Nd}/u.test(cells[place] ?? ""));
+    for (const place of [...this.#rivals, ...versions]) {
       const cell = cells[place] ?? "";
       if (isFormula(place) || !(NO_AMOUNT.test(cell) || cell === cells[this.amounts]))
         this.#complaint ||= `'${headings[this.amounts]}' and '${headings[place]}' could both be the amount: rename the one that is not`;

@@ -70,11 +70,12 @@ export function withConditional(cell: StoredCell, value: CellValue, format: Numb
 export const shownNumber = ({ number, format }: StoredCell) =>
   number === undefined || !format || format.isGeneral ? undefined : trimmed(format.shown(number) ?? "");
 
-/** It then holds 25 in place of 0.25. A format that only adds that sign is refused for what it shows. */
-export const inPercentIfShownSo = (cell: StoredCell): StoredCell =>
-  cell.number !== undefined && measureOf(shownNumber(cell) ?? "").label === "%"
-    ? { ...cell, number: cell.number * 100 }
-    : cell;
+/** It then holds 25 for 25%, and the minutes of 7:30. A format that only adds such signs is refused for what it shows. */
+export function onTheScaleShown(cell: StoredCell): StoredCell {
+  const { label } = measureOf(shownNumber(cell) ?? "");
+  const factor = label === "%" ? 100 : label === "h:mm" ? 24 * 60 : 1;
+  return cell.number === undefined ? cell : { ...cell, number: cell.number * factor };
+}
 
 /** Nothing unless it holds a number. */
 export function storedAmount({ number, isFormula }: StoredCell, unit: Unit): bigint | undefined {

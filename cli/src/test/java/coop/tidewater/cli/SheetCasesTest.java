@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import coop.tidewater.cli.sheet.Dialect;
 import coop.tidewater.cli.sheet.RegisterSheet;
+import coop.tidewater.cli.sheet.RentSheet;
 import coop.tidewater.cli.sheet.Sheet;
 import coop.tidewater.cli.user.CommandException;
 import coop.tidewater.protocol.DecimalMark;
@@ -123,6 +124,11 @@ class SheetCasesTest {
                     .collect(Collectors.joining(", "));
         }
         Files.write(file, bytes);
+        if (sheet.has("isRents")) {
+            return RentSheet.read(file, dialect).stream()
+                    .map(row -> row.tenant() + ": " + row.amount())
+                    .collect(Collectors.joining(", "));
+        }
         Sheet payments = sheet.has("share")
                 ? Sheet.ofShares(file, dialect, sheet.get("share").asLong())
                 : Sheet.ofPayments(file, dialect);

@@ -28,7 +28,9 @@ final class PaymentSheetOptions {
     }
 
     ScheduleSheet readSchedule(Path file, Unit unit) throws IOException {
-        return total == null ? ScheduleSheet.read(file, saved.in(unit)) : ScheduleSheet.of(read(file, unit));
+        return total == null
+                ? ScheduleSheet.read(file, saved.in(unit))
+                : ScheduleSheet.ofShares(file, saved.in(unit), unit.parse(total));
     }
 
     /** For a single amount. */

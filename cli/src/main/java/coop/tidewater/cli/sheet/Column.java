@@ -43,6 +43,14 @@ public record Column(
                 Stream.concat(headings.stream(), labelled).toList(), doubtful, isRequired, maySpanLines, isMeasure);
     }
 
+    /** For amounts that may be left out, so that those under the unit's name alone are not. */
+    Column orPerhaps(Unit unit) {
+        List<String> more = Stream.concat(
+                        doubtful.stream(), Stream.of(fold(unit.plural())).filter(name -> !name.isEmpty()))
+                .toList();
+        return new Column(headings, more, isRequired, maySpanLines, isMeasure);
+    }
+
     public String name() {
         return headings.getFirst();
     }
@@ -52,6 +60,12 @@ public record Column(
         return Normalizer.normalize(heading, Normalizer.Form.NFKC)
                 .toLowerCase(Locale.ROOT)
                 .replaceAll("[^\\p{L}\\p{N}]", "");
+    }
+
+    /** A heading without a letter or digit, such as a currency's sign, is taken as it is written. */
+    boolean mayBeMeantBy(String heading) {
+        String folded = fold(heading);
+        return doubtful.stream().anyMatch((folded.isEmpty() ? heading : folded)::matches);
     }
 
     /** Its own name goes before its other headings. */

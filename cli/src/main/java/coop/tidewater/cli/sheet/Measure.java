@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
  */
 record Measure(String number, String label) {
     static final String PERCENT = "%";
+    static final String DURATION = "h:mm";
 
     private static final Pattern TIME = Pattern.compile("(\\d{1,6}):([0-5]\\d)(?::00)?(?: ?h)?");
 
@@ -20,20 +21,23 @@ record Measure(String number, String label) {
     private static final Pattern LABELLED = Pattern.compile(
             "(?s)([\\p{L}\\p{Sc}%]{1,4}(?:\\. )?)? *((?:\\d|(?<!\\p{L})[.,]).{0,80}?)(?<=\\d) *([\\p{L}\\p{Sc}%][\\p{L}\\p{Sc} ./]{0,15}(?:(?<=m|ft)[23\u00b2\u00b3])?)?");
 
+    /** In anything shorter, a capital may change the scale, as from 5m to 5M. */
+    private static final Pattern WORD = Pattern.compile("\\p{L}{4,}");
+
     static Measure of(String written) {
         String text = written.replaceAll("\\p{Zs}", " ");
         Matcher time = TIME.matcher(text);
         if (time.matches()) {
             return new Measure(
-                    Long.toString(60 * Long.parseLong(time.group(1)) + Long.parseLong(time.group(2))), "h:mm");
+                    Long.toString(60 * Long.parseLong(time.group(1)) + Long.parseLong(time.group(2))), DURATION);
         }
         Matcher parts = LABELLED.matcher(text);
         if (!parts.matches()) {
             return new Measure(written, "");
         }
-        String label = Normalizer.normalize(
-                        text.substring(0, parts.start(2)) + text.substring(parts.end(2)), Normalizer.Form.NFKC)
-                .toLowerCase(Locale.ROOT);
+        String label = WORD.matcher(Normalizer.normalize(
+                        text.substring(0, parts.start(2)) + text.substring(parts.end(2)), Normalizer.Form.NFKC))
+                .replaceAll(word -> word.group().toLowerCase(Locale.ROOT));
         return new Measure(parts.group(2), label.replaceAll("[ .]|(?<=\\p{L}{2})s\\.?$", ""));
     }
 

@@ -17,6 +17,9 @@ public final class NameSheet {
                         RentSheet.ACCOUNT, RegisterSheet.NAME, RegisterSheet.FIRST_NAME, RegisterSheet.SURNAME)
                 .knownBy(RentSheet.ACCOUNT, SheetRow.ACCOUNT);
         new SheetReader(file, kind, dialect, "nothing was saved").forEachRow(row -> {
+            if (row.value(RentSheet.ACCOUNT).isEmpty()) {
+                return;
+            }
             String name = RegisterSheet.nameIn(row);
             require(
                     names.computeIfAbsent(row.account(RentSheet.ACCOUNT), _ -> name)

@@ -35,7 +35,9 @@ public record RegisterSheet(List<MemberRegister.Row> rows, List<String> headings
     static final Column SURNAME = Column.optional(List.of("surname", "lastname", "familyname"), List.of());
     private static final Column BALANCE = Column.optional(
             List.of("balance", "openingbalance", "credits", "amount"),
-            List.of(".*(balance|amount|saldo|solde|debt|arrears|(brought|carried)forward).*|owe[ds]|credit|debits?"));
+            List.of(
+                    ".*(balance|amount|saldo|solde|debt|arrears|(brought|carried)forward).*|owe[ds]|credit|debits?",
+                    "(in)?(eur|euros?|gbp|usd|chf|pounds|dollars)|\\(?\\p{Sc}\\)?"));
     private static final Column LIMIT =
             Column.optional(List.of("limit", "creditlimit"), List.of(".*(limit|overdraft).*"));
 
@@ -43,7 +45,12 @@ public record RegisterSheet(List<MemberRegister.Row> rows, List<String> headings
 
     public static RegisterSheet read(Path file, Dialect dialect) throws IOException {
         var sheet = new RegisterSheet(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-        SheetKind kind = SheetKind.of(NAME, FIRST_NAME, SURNAME, BALANCE.in(dialect.unit()), LIMIT.in(dialect.unit()))
+        SheetKind kind = SheetKind.of(
+                        NAME,
+                        FIRST_NAME,
+                        SURNAME,
+                        BALANCE.in(dialect.unit()).orPerhaps(dialect.unit()),
+                        LIMIT.in(dialect.unit()))
                 .summing(BALANCE);
         var seen = new HashSet<List<String>>();
         new SheetReader(file, kind, dialect, "nothing was sent").forEachRow(row -> {
@@ -67,7 +74,8 @@ public record RegisterSheet(List<MemberRegister.Row> rows, List<String> headings
         String first = row.text(FIRST_NAME);
         String name = row.text(NAME);
         String last = row.text(SURNAME);
-        String whole = ((holds(name, first) && !name.equals(first) ? "" : first) + " " + name + " "
+        boolean isOnlyTheSurname = name.equals(last);
+        String whole = ((holds(name, first) && !name.equals(first) && !isOnlyTheSurname ? "" : first) + " " + name + " "
                         + (holds(name, last) ? "" : last))
                 .strip();
         MalformedException.require(whole.codePoints().anyMatch(Character::isLetter), "it has no name");

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 
-/** A rent roll, such as the register that 'commons link invite' has given its accounts. web/src/rent-sheet.ts reads the same. */
+/** A rent roll, such as the register that 'commons link invite' has given its accounts. web/src/sheet.ts reads the same. */
 public final class RentSheet {
     /** No heading is its very name, so that a register's own "account" beside the ledger's is refused, and not preferred. */
     static final Column ACCOUNT =
@@ -30,9 +30,10 @@ public final class RentSheet {
                 .knownBy(ACCOUNT, SheetRow.ACCOUNT)
                 .summing(RENT);
         new SheetReader(file, kind, dialect, "nothing was sent").forEachRow(row -> {
-            var read = new Row(row.line(), row.account(ACCOUNT), row.amountOrZero(RENT));
-            require(read.amount >= 0, "a rent is not negative");
-            if (read.amount > 0) {
+            long amount = row.amountOrZero(RENT);
+            require(amount >= 0, "a rent is not negative");
+            if (amount > 0) {
+                var read = new Row(row.line(), row.account(ACCOUNT), amount);
                 require(
                         seen.add(read.tenant),
                         "an earlier row has the same account: add them up, or use another --name");

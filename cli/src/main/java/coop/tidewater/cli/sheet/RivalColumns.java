@@ -4,6 +4,7 @@ import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -19,6 +20,16 @@ final class RivalColumns {
     private static final Pattern OTHER_THAN_A_BALANCE = Pattern.compile(
             "(shares?|rent|fees?|dues|deposit|subscription|limit|directdebit|(week|month|year)ly\\p{L}*|annual\\p{L}*)amount");
 
+    /** By the column that is read, the headings that may be another version of it, as "New rent" is. Words below them are none. */
+    private static final Map<String, Pattern> VERSIONS = Map.of(
+            "credits",
+                    Pattern.compile(
+                            "(?!.*(gross|tax|vat|fee|deduct|withheld|discount|previous|last|old|todate|ytd)).*(amount|credits).*"),
+            "rent", Pattern.compile("(?!old|previous|last|.*(arrears|deposit|day$|date$|ref)).*(?<!cur|pa|ffe)rent.*"),
+            "weight",
+                    Pattern.compile(
+                            "(?!.*(holder|code$|date$|price|certificate)).*(weight|hours|share|area|patronage|percent).*"));
+
     /** A column that says which amounts are debts. */
     private static final Pattern SIGNS = Pattern.compile("drcr|crdr|debitcredit|creditdebit");
 
@@ -30,6 +41,7 @@ final class RivalColumns {
     private final SheetLine header;
     private final int amounts;
     private final List<Integer> rivals = new ArrayList<>();
+    private final List<Integer> versions = new ArrayList<>();
     private final List<Integer> signs = new ArrayList<>();
     private Optional<String> complaint = Optional.empty();
 
@@ -43,6 +55,8 @@ final class RivalColumns {
                 signs.add(place);
             } else if (place != amounts && isRival(kind, folded.get(amounts), folded.get(place))) {
                 rivals.add(place);
+            } else if (place != amounts && isVersion(kind, folded.get(place))) {
+                versions.add(place);
             }
         }
     }
@@ -56,28 +70,35 @@ final class RivalColumns {
                 || (!own.startsWith(read.name()) && read.doubtful().stream().anyMatch(heading::matches));
     }
 
+    private static boolean isVersion(SheetKind kind, String heading) {
+        Pattern versions = VERSIONS.get(kind.summed().orElseThrow().name());
+        return versions != null && versions.matcher(heading).matches();
+    }
+
     void note(SheetLine line, long amount) {
         for (int place : signs) {
             String sign = Column.fold(line.cell(place));
             if (amount != 0
-                    && (isFormula(line, place)
+                    && (line.hasFormulaAt(place)
                             || !(amount < 0 ? DEBIT : CREDIT).matcher(sign).matches())) {
                 complain("the column '" + header.cell(place)
                         + "' is not read: write each debt with a minus, and remove it");
             }
         }
-        for (int place : rivals) {
-            String cell = line.cell(place);
-            if (isFormula(line, place) || !(NO_AMOUNT.matcher(cell).matches() || cell.equals(line.cell(amounts)))) {
-                complain("'" + header.cell(amounts) + "' and '" + header.cell(place)
-                        + "' could both be the amount: rename the one that is not");
+        rivals.forEach(place -> compare(line, place));
+        for (int place : versions) {
+            if (line.hasFormulaAt(place) || line.cell(place).chars().anyMatch(Character::isDigit)) {
+                compare(line, place);
             }
         }
     }
 
-    /** In a column that is not read it is not evaluated, so it could give anything. */
-    private static boolean isFormula(SheetLine line, int place) {
-        return line.storedAt(place).filter(XlsxCell::isFormula).isPresent();
+    private void compare(SheetLine line, int place) {
+        String cell = line.cell(place);
+        if (line.hasFormulaAt(place) || !(NO_AMOUNT.matcher(cell).matches() || cell.equals(line.cell(amounts)))) {
+            complain("'" + header.cell(amounts) + "' and '" + header.cell(place)
+                    + "' could both be the amount: rename the one that is not");
+        }
     }
 
     private void complain(String words) {

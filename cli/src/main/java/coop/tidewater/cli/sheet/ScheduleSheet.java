@@ -15,29 +15,37 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A sheet of payments whose rows may also say who pays them, and whether they are held. */
 public record ScheduleSheet(Path file, Unit unit, List<Line> lines) {
-    private static final Column PAID_BY =
-            Column.optional(Sheet.PAID_BY.headings(), List.of("payer", "from", "fromaccount", "payeraccount"));
-    private static final Column HELD =
-            Column.optional(Sheet.HELD.headings(), List.of("hold", "escrow", "helduntil", "heldthrough", "holduntil"));
-
     /** Either is empty if its cell is. */
     public record Line(long number, Operation.Transfer payment, OptionalLong payer, Optional<Boolean> isHeld) {}
 
     public static ScheduleSheet read(Path file, Dialect dialect) throws IOException {
         var lines = new ArrayList<Line>();
-        new SheetReader(file, Sheet.kindOfPayments(dialect, PAID_BY, HELD), dialect, "nothing was sent")
-                .forEachRow(row -> {
-                    require(lines.size() < Schedule.MAX_ROWS, "a schedule has at most 65,536 rows");
-                    lines.add(new Line(
-                            row.line(),
-                            Sheet.paymentIn(row),
-                            row.text(PAID_BY).isEmpty() ? OptionalLong.empty() : OptionalLong.of(row.account(PAID_BY)),
-                            row.text(HELD).isEmpty() ? Optional.empty() : Optional.of(row.isYes(HELD))));
-                });
+        new SheetReader(file, Sheet.kindOfPayments(dialect), dialect, "nothing was sent").forEachRow(row -> {
+            require(lines.size() < Schedule.MAX_ROWS, "a schedule has at most 65,536 rows");
+            lines.add(termsIn(row).apply(Sheet.paymentIn(row)));
+        });
+        return checked(file, dialect, lines);
+    }
+
+    public static ScheduleSheet ofShares(Path file, Dialect dialect, long total) throws IOException {
+        return checked(file, dialect, Sheet.shares(file, dialect, total, ScheduleSheet::termsIn));
+    }
+
+    private static Function<Operation.Transfer, Line> termsIn(SheetRow row) {
+        long number = row.line();
+        OptionalLong payer =
+                row.text(Sheet.PAID_BY).isEmpty() ? OptionalLong.empty() : OptionalLong.of(row.account(Sheet.PAID_BY));
+        Optional<Boolean> isHeld =
+                row.text(Sheet.HELD).isEmpty() ? Optional.empty() : Optional.of(row.isYes(Sheet.HELD));
+        return payment -> new Line(number, payment, payer, isHeld);
+    }
+
+    private static ScheduleSheet checked(Path file, Dialect dialect, List<Line> lines) {
         if (lines.isEmpty()) {
             throw new CommandException(file + " has no rows");
         }
@@ -49,19 +57,6 @@ public record ScheduleSheet(Path file, Unit unit, List<Line> lines) {
             });
         }
         return new ScheduleSheet(file, dialect.unit(), lines);
-    }
-
-    public static ScheduleSheet of(Sheet payments) {
-        return new ScheduleSheet(
-                payments.file(),
-                payments.unit(),
-                payments.rows().stream()
-                        .map(row -> new Line(
-                                row.line(),
-                                (Operation.Transfer) row.operation(),
-                                OptionalLong.empty(),
-                                Optional.empty()))
-                        .toList());
     }
 
     public static ScheduleSheet ofOne(Operation.Transfer payment, Unit unit) {

@@ -3,7 +3,6 @@ package coop.tidewater.cli.sheet;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import coop.tidewater.cli.user.CommandException;
-import coop.tidewater.client.WeightedShares;
 import coop.tidewater.protocol.Unit;
 import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
@@ -18,11 +17,10 @@ import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 
 /** A CSV file or a workbook in which each row asks for one operation. */
 public record Sheet(Path file, Unit unit, List<Row> rows) {
@@ -43,22 +41,6 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
     static final Column HELD = Column.optional(List.of("held"), List.of());
     private static final Column CODE = Column.ofLines("code");
 
-    private static final Column WEIGHT = Column.ofMeasures(
-            List.of(
-                    "weight",
-                    "weights",
-                    "hours",
-                    "hoursworked",
-                    "share",
-                    "shares",
-                    "area",
-                    "floorarea",
-                    "patronage",
-                    "percent",
-                    "percentage"),
-            List.of("h", "hrs", "m2", "sqm", "ft2", "sqft", "kg", "credits", "eur", "gbp", "usd", "chf"));
-    private static final Unit WEIGHTS = Unit.named("weight", 6);
-
     public record Row(long line, Operation operation) {}
 
     /** Also by a kind of file that is not read, since the reader says how to save it. */
@@ -67,7 +49,7 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
     }
 
     public static Sheet ofPayments(Path file, Dialect dialect) throws IOException {
-        return read(file, dialect, kindOfPayments(dialect, PAID_BY, HELD), row -> {
+        return read(file, dialect, kindOfPayments(dialect), row -> {
             requirePlain(row);
             return paymentIn(row);
         });
@@ -75,48 +57,39 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
 
     /** Payments that add up to the total. A row whose share is nothing is left out. */
     public static Sheet ofShares(Path file, Dialect dialect, long total) throws IOException {
-        record Weighted(long line, long account, long weight, String reference) {}
-        var all = new ArrayList<Weighted>();
-        var firstLines = new LinkedHashMap<String, Long>();
-        SheetKind kind = SheetKind.of(ACCOUNT, WEIGHT, REFERENCE, PAID_BY, HELD)
-                .knownBy(ACCOUNT, SheetRow.ACCOUNT)
-                .summing(WEIGHT);
-        new SheetReader(file, kind, new Dialect(WEIGHTS, dialect.encoding(), dialect.mark()), "nothing was sent")
-                .forEachRow(row -> {
-                    requirePlain(row);
-                    requireRoom(all);
-                    long weight = row.amountOrZero(WEIGHT);
-                    require(weight >= 0, "a weight is not negative");
-                    if (weight > 0) {
-                        requireOneScale(row, firstLines);
-                    }
-                    all.add(new Weighted(row.line(), row.account(ACCOUNT), weight, referenceIn(row)));
-                });
-        List<Long> shares =
-                WeightedShares.of(total, all.stream().map(Weighted::weight).toList());
-        var rows = new ArrayList<Row>();
-        for (int place = 0; place < all.size(); place++) {
-            Weighted row = all.get(place);
-            if (shares.get(place) > 0) {
-                rows.add(new Row(row.line, new Operation.Transfer(row.account, shares.get(place), row.reference)));
-            }
-        }
+        List<Row> rows = shares(file, dialect, total, row -> {
+            requirePlain(row);
+            long line = row.line();
+            return payment -> new Row(line, payment);
+        });
         return new Sheet(file, dialect.unit(), rows);
     }
 
-    /** @param firstLines by label, of the weights so far */
-    private static void requireOneScale(SheetRow row, Map<String, Long> firstLines) {
-        String label = row.labelOf(WEIGHT);
-        firstLines.forEach((earlier, line) -> require(
-                Measure.areAlike(label, earlier),
-                "its weight is not in the same unit as that of line " + line + ": write them all alike"));
-        firstLines.putIfAbsent(label, row.line());
+    /** @param terms reads the rest of a row, and gives what completes it once its share is known */
+    static <T> List<T> shares(
+            Path file, Dialect dialect, long total, Function<SheetRow, Function<Operation.Transfer, T>> terms)
+            throws IOException {
+        var all = new ArrayList<LongFunction<T>>();
+        var weights = new Weights();
+        var ofWeights = new Dialect(Weights.UNIT, dialect.encoding(), dialect.mark());
+        new SheetReader(file, kindOf(Weights.COLUMN), ofWeights, "nothing was sent").forEachRow(row -> {
+            Function<Operation.Transfer, T> complete = terms.apply(row);
+            requireRoom(all);
+            weights.add(row);
+            long account = row.account(ACCOUNT);
+            String reference = referenceIn(row);
+            all.add(share -> complete.apply(new Operation.Transfer(account, share, reference)));
+        });
+        List<Long> shares = weights.sharesOf(total, file);
+        return IntStream.range(0, all.size())
+                .filter(place -> shares.get(place) > 0)
+                .mapToObj(place -> all.get(place).apply(shares.get(place)))
+                .toList();
     }
 
     private static void requirePlain(SheetRow row) {
         require(
-                !SheetRow.ACCOUNT.matcher(row.value(PAID_BY)).matches()
-                        && !row.value(HELD).matches("(?i)yes|y|true|1"),
+                row.value(PAID_BY).isEmpty() && !row.isYes(HELD),
                 "it names its payer or is held, so it is for 'commons schedule add'");
     }
 
@@ -128,11 +101,14 @@ public record Sheet(Path file, Unit unit, List<Row> rows) {
         return Payment.checkedReference(Normalizer.normalize(row.text(REFERENCE), Normalizer.Form.NFC));
     }
 
-    static SheetKind kindOfPayments(Dialect dialect, Column... more) {
-        return SheetKind.of(Stream.concat(Stream.of(ACCOUNT, CREDITS.in(dialect.unit()), REFERENCE), Stream.of(more))
-                        .toArray(Column[]::new))
+    static SheetKind kindOfPayments(Dialect dialect) {
+        return kindOf(CREDITS.in(dialect.unit()));
+    }
+
+    private static SheetKind kindOf(Column amounts) {
+        return SheetKind.of(ACCOUNT, amounts, REFERENCE, PAID_BY, HELD)
                 .knownBy(ACCOUNT, SheetRow.ACCOUNT)
-                .summing(CREDITS);
+                .summing(amounts);
     }
 
     static Operation.Transfer paymentIn(SheetRow row) {

@@ -48,6 +48,7 @@ final class SheetBody {
     private final Dialect dialect;
     private final Map<String, Integer> places = new HashMap<>();
     private final RivalColumns rivals;
+    private final UnreadTerms terms;
     private final StrayRows strays;
 
     private long sum;
@@ -93,13 +94,14 @@ final class SheetBody {
             }
             for (String heading : found.isEmpty() ? header.cells() : List.<String>of()) {
                 require(
-                        column.doubtful().stream().noneMatch(Column.fold(heading)::matches),
+                        !column.mayBeMeantBy(heading),
                         where + "the column '" + heading + "' could be the " + column.name() + ": call it '"
                                 + column.name() + "' to publish it, or 'note' to keep it to yourself");
             }
         }
         int amounts = kind.summed().map(this::placeOf).orElse(-1);
         rivals = new RivalColumns(kind, header, amounts);
+        terms = new UnreadTerms(kind, header, places());
         strays = new StrayRows(header, placeOf(kind.required().getFirst()), amounts);
     }
 
@@ -171,6 +173,7 @@ final class SheetBody {
         if (kind.isRegister()) {
             strays.note(line, gap);
         }
+        terms.requireNoneIn(line);
         rivals.note(line, amount);
         sum += amount;
         rowsWithAmounts += amount == 0 ? 0 : 1;

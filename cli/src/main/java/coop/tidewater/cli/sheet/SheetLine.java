@@ -39,6 +39,11 @@ record SheetLine(
         return storedAt(place).filter(XlsxCell::isNumber).isPresent();
     }
 
+    /** In a column that is not read it is not evaluated, so it could give anything. */
+    boolean hasFormulaAt(int place) {
+        return storedAt(place).filter(XlsxCell::isFormula).isPresent();
+    }
+
     List<String> asHeadings() {
         return cells.stream().map(Column::fold).toList();
     }

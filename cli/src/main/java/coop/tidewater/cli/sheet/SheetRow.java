@@ -144,6 +144,10 @@ public final class SheetRow {
         return NOTHING.matcher(value(column)).matches() ? 0 : amount(column);
     }
 
+    String headingOf(Column column) {
+        return header.cell(placeOf(column));
+    }
+
     /** What that column's {@link Measure} is in. */
     String labelOf(Column column) {
         return Measure.of(line.storedAt(placeOf(column))
@@ -157,7 +161,7 @@ public final class SheetRow {
         Optional<XlsxCell> stored = line.storedAt(placeOf(column));
         UnaryOperator<String> bare =
                 column.isMeasure() ? seen -> Measure.of(seen).number() : seen -> seen;
-        long number = stored.map(cell -> column.isMeasure() ? cell.inPercentIfShownSo() : cell)
+        long number = stored.map(cell -> column.isMeasure() ? cell.onTheScaleShown() : cell)
                 .flatMap(cell -> cell.amount(counted))
                 .orElseGet(() -> written(bare.apply(text), counted));
         require(Math.abs(number) <= MAX_AMOUNT, "'" + text + "' is too large");
@@ -204,7 +208,9 @@ public final class SheetRow {
     public boolean isYes(Column column) {
         String text = value(column);
         Matcher answer = YES_OR_NO.matcher(text);
-        require(text.isEmpty() || answer.matches(), "'" + text + "' is neither yes nor no");
+        require(
+                text.isEmpty() || answer.matches(),
+                "'" + text + "' is neither yes nor no, in the column '" + headingOf(column) + "'");
         return !text.isEmpty() && answer.group(1) != null;
     }
 

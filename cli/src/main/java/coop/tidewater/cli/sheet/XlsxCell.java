@@ -95,14 +95,18 @@ record XlsxCell(
                 : stored.format().shown(number.doubleValue()).map(SheetLine::trimmed);
     }
 
-    /** It then holds 25 in place of 0.25. A format that only adds that sign is refused for what it shows. */
-    XlsxCell inPercentIfShownSo() {
-        return number != null
-                        && shownNumber()
-                                .filter(shown -> Measure.of(shown).label().equals(Measure.PERCENT))
-                                .isPresent()
-                ? new XlsxCell(text, mayShowOtherwise, number.movePointRight(2), stored, row, column)
-                : this;
+    /** It then holds 25 for 25%, and the minutes of 7:30. A format that only adds such signs is refused for what it shows. */
+    XlsxCell onTheScaleShown() {
+        int factor =
+                switch (shownNumber().map(shown -> Measure.of(shown).label()).orElse("")) {
+                    case Measure.PERCENT -> 100;
+                    case Measure.DURATION -> 24 * 60;
+                    default -> 1;
+                };
+        return number == null
+                ? this
+                : new XlsxCell(
+                        text, mayShowOtherwise, number.multiply(BigDecimal.valueOf(factor)), stored, row, column);
     }
 
     /** Empty unless it holds a number. */

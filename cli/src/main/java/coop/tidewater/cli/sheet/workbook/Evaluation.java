@@ -66,6 +66,7 @@ final class Evaluation extends BaseXSSFEvaluationWorkbook {
     private final Map<Integer, Sheet> sheets = new HashMap<>();
     private final Map<String, XSSFTable> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final List<Name> names = new ArrayList<>();
+    private final TrustedForms trusted;
     private final WorkbookEvaluator evaluator;
 
     /** @param onFormula is run whenever the evaluation of another formula begins */
@@ -79,6 +80,9 @@ final class Evaluation extends BaseXSSFEvaluationWorkbook {
             int sheet = name.isSetLocalSheetId() ? (int) name.getLocalSheetId() : -1;
             names.add(new Name(this, names.size(), name.getName(), sheet, name.getStringValue()));
         }
+        _uBook.addToolPack(new CheckedFunctions());
+        trusted = new TrustedForms(
+                book.countsDaysFrom1904(), name -> getName(name).getNameDefinition());
         // Or it would remember every cell that each lookup has passed.
         evaluator = new WorkbookEvaluator(this, IStabilityClassifier.TOTALLY_IMMUTABLE, null);
     }
@@ -93,7 +97,7 @@ final class Evaluation extends BaseXSSFEvaluationWorkbook {
         if (OF_ANOTHER_FILE.matcher(bare).find()) {
             throw new UnfitException("depends on another file");
         }
-        return formula;
+        return CheckedFunctions.renamedIn(formula);
     }
 
     ValueEval evaluate(int sheet, int row, int column) {
@@ -103,6 +107,9 @@ final class Evaluation extends BaseXSSFEvaluationWorkbook {
     @Override
     public Ptg[] getFormulaTokens(EvaluationCell of) {
         onFormula.run();
+        if (book.hasPrecisionAsDisplayed()) {
+            throw TrustedForms.unfit("the workbook's setting 'precision as displayed'");
+        }
         Cell cell = (Cell) of;
         Formula formula = Objects.requireNonNull(cell.stored.formula());
         boolean isArray = formula.array() != null;
@@ -112,6 +119,7 @@ final class Evaluation extends BaseXSSFEvaluationWorkbook {
                 isArray ? FormulaType.ARRAY : FormulaType.CELL,
                 getSheetIndex(cell.sheet),
                 formula.origin().getRow());
+        trusted.require(tokens);
         return isArray
                 ? tokens
                 : SHARED.convertSharedFormulas(

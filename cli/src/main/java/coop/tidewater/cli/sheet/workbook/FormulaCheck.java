@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.poi.ss.util.CellAddress;
 import org.apache.poi.ss.util.NumberToTextConverter;
 
@@ -29,7 +30,7 @@ public final class FormulaCheck {
     private static final double MOST_NOISE = 1e-3;
 
     private static final String CALCULATE_AGAIN =
-            ": open the file in a spreadsheet program, calculate all of it again (Ctrl+Shift+F9 or Ctrl+Alt+F9), and save it";
+            ": open the file in a spreadsheet program, calculate all of it again (Ctrl+Shift+F9 or Ctrl+Alt+F9), and save it. If that does not help, save the sheet as CSV";
     private static final String DO_WITHOUT = ": paste its value in its place, or save the sheet as CSV";
 
     /** @param row from 0 */
@@ -65,7 +66,7 @@ public final class FormulaCheck {
     }
 
     private static Process start(Worksheet sheet) throws IOException {
-        return new ProcessBuilder(
+        var builder = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx1g",
                         "-XX:+UseSerialGC",
@@ -77,8 +78,10 @@ public final class FormulaCheck {
                         Calculator.class.getName(),
                         sheet.book().file().toString(),
                         String.valueOf(sheet.index()))
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
+                .redirectError(ProcessBuilder.Redirect.DISCARD);
+        // They are meant for the command, and may contradict the options above.
+        builder.environment().keySet().removeAll(Set.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
+        return builder.start();
     }
 
     private static void ask(Process calculator, Collection<CellAddress> cells) throws IOException {

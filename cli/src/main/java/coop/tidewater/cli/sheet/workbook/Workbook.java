@@ -183,9 +183,16 @@ public final class Workbook implements AutoCloseable {
     }
 
     LocalDate dayZero() {
-        return contents.isSetWorkbookPr() && contents.getWorkbookPr().getDate1904()
-                ? LocalDate.of(1904, 1, 1)
-                : LocalDate.of(1899, 12, 30);
+        return countsDaysFrom1904() ? LocalDate.of(1904, 1, 1) : LocalDate.of(1899, 12, 30);
+    }
+
+    boolean countsDaysFrom1904() {
+        return contents.isSetWorkbookPr() && contents.getWorkbookPr().getDate1904();
+    }
+
+    /** A spreadsheet then rounds each result to what its format shows. */
+    boolean hasPrecisionAsDisplayed() {
+        return contents.isSetCalcPr() && !contents.getCalcPr().getFullPrecision();
     }
 
     void makeRoomFor(long more) {
