@@ -280,7 +280,8 @@ public final class Node implements AutoCloseable {
                 head.hasState()
                         ? config.replayLimit().withAccounts(head.accounts().orElseThrow())
                         : config.replayLimit(),
-                connections.mempoolBytes());
+                connections.mempoolBytes(),
+                memory);
         Effects tapped = tap.effects(new Tap.Parts(start, settings, clock, effects, loop::post));
         // The handshakes go on while the replica reads its events. What the peers send waits for it.
         connections.dial();

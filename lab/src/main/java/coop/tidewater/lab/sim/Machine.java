@@ -197,7 +197,8 @@ final class Machine implements Clock {
     ReplicaSettings settings() {
         ReplicaSettings usual = world.settings();
         return skipsListening
-                ? new ReplicaSettings(usual.rules(), usual.pace(), usual.replayLimit(), usual.mempoolBytes(), 0)
+                ? new ReplicaSettings(
+                        usual.rules(), usual.pace(), usual.replayLimit(), usual.mempoolBytes(), usual.memory(), 0)
                 : usual;
     }
 

@@ -8,6 +8,7 @@ import coop.tidewater.lab.sim.net.Network;
 import coop.tidewater.lab.sim.store.NodeLog;
 import coop.tidewater.lab.sim.time.Scheduler;
 import coop.tidewater.lab.workload.Population;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.protocol.Genesis;
 import coop.tidewater.replica.host.ReplicaSettings;
 import java.util.ArrayList;
@@ -46,7 +47,8 @@ final class World {
         archives = new SimulatedArchives(this);
         genesis = initialState.genesis();
         eventChecks = new EventChecks(genesis.hash());
-        settings = new ReplicaSettings(plan.rules(), plan.pace(), initialState.replayLimit(), MEMPOOL_BYTES);
+        settings = new ReplicaSettings(
+                plan.rules(), plan.pace(), initialState.replayLimit(), MEMPOOL_BYTES, MemoryBudget.STANDARD);
         network = new Network(genesis.hash(), plan.nodes(), plan.topology(), plan.isRealistic());
         var random = new SplittableRandom(plan.seed());
         int crowdCount = plan.isRealistic() ? 1 : CROWDS_AT_SCALE;

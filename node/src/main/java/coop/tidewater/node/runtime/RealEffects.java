@@ -155,6 +155,11 @@ public record RealEffects(
     }
 
     @Override
+    public void forgetChecks(long epoch, long belowRound) {
+        signatures.forgetBelow(epoch, belowRound);
+    }
+
+    @Override
     public void screen(Message.ForwardBatch batch) {
         signatures.screen(
                 batch.items(), ledger::reads, wellSigned -> loop.post(replica -> replica.screened(batch, wellSigned)));

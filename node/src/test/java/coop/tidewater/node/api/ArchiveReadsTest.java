@@ -156,6 +156,23 @@ class ArchiveReadsTest {
     }
 
     @Test
+    void oldReadsThatComeOneByOneShareAFewThreads() {
+        long before = threadsForOldReads();
+        for (int read = 0; read < 20; read++) {
+            direct.read(new Query.OfPost(7), 0).join();
+            direct.block(1).join();
+        }
+
+        assertThat(threadsForOldReads()).isPositive().isLessThan(before + 10);
+    }
+
+    private static long threadsForOldReads() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().matches("api-(archives|old-posts).*"))
+                .count();
+    }
+
+    @Test
     void aStatementAndAnOldReceiptComePastAnArchiveThatChangedALine() {
         // The time of the first block, 1,000 ms, and then the number of the first action plus one.
         String part = "lines/0/000000000064/part-0";

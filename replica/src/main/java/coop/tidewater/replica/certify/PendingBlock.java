@@ -31,6 +31,9 @@ final class PendingBlock {
     /** When this node made those of the round's events that are its own, by the wall clock. */
     long[] ownMadeMillis = {};
 
+    /** Of its body, if it came from a peer. */
+    int fetchedBytes;
+
     @Nullable
     Applied applied;
 

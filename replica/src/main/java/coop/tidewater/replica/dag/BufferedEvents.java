@@ -1,6 +1,5 @@
 package coop.tidewater.replica.dag;
 
-import static coop.tidewater.replica.Tuning.BUFFER_BYTES;
 import static coop.tidewater.replica.Tuning.MIN_SENDER_BUFFER_BYTES;
 
 import coop.tidewater.protocol.event.EventRef;
@@ -37,10 +36,10 @@ final class BufferedEvents {
     private final int[] countByCreator;
     private final long roomBytes;
 
-    BufferedEvents(int rosterSize) {
+    BufferedEvents(int rosterSize, long allBytes) {
         bySlot = new SlotTable<>(rosterSize);
         countByCreator = new int[rosterSize];
-        roomBytes = Math.max(MIN_SENDER_BUFFER_BYTES, BUFFER_BYTES / rosterSize);
+        roomBytes = Math.max(MIN_SENDER_BUFFER_BYTES, allBytes / rosterSize);
     }
 
     private boolean hasRoomFor(int sender) {

@@ -1,6 +1,7 @@
 package coop.tidewater.replica.host;
 
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.protocol.roster.Roster;
 import java.util.function.IntFunction;
 
@@ -15,13 +16,18 @@ public record ReplicaSettings(
         IntFunction<Pace> pace,
         ReplayLimit replayLimit,
         long mempoolBytes,
+        MemoryBudget memory,
         int listeningMillis) {
     /** Time for a running copy to take back the links that this one has taken from it, and to sign again. It may wait 6 s before it dials. */
     public static final int LISTENING_MILLIS = 15_000;
 
     public ReplicaSettings(
-            IntFunction<Rules> rules, IntFunction<Pace> pace, ReplayLimit replayLimit, long mempoolBytes) {
-        this(rules, pace, replayLimit, mempoolBytes, LISTENING_MILLIS);
+            IntFunction<Rules> rules,
+            IntFunction<Pace> pace,
+            ReplayLimit replayLimit,
+            long mempoolBytes,
+            MemoryBudget memory) {
+        this(rules, pace, replayLimit, mempoolBytes, memory, LISTENING_MILLIS);
     }
 
     public static ReplicaSettings standard(
@@ -29,7 +35,8 @@ public record ReplicaSettings(
             long uplinkBytesPerSecond,
             boolean sharesChecking,
             ReplayLimit replayLimit,
-            long mempoolBytes) {
+            long mempoolBytes,
+            MemoryBudget memory) {
         return new ReplicaSettings(
                 Rules::standard,
                 size -> Pace.of(
@@ -38,7 +45,8 @@ public record ReplicaSettings(
                         uplinkBytesPerSecond,
                         sharesChecking),
                 replayLimit,
-                mempoolBytes);
+                mempoolBytes,
+                memory);
     }
 
     public Rules rulesOf(Roster roster) {

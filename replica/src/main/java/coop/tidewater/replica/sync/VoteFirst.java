@@ -10,6 +10,7 @@ import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.peers.Peers;
 import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.EventLimits;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -31,7 +32,7 @@ public final class VoteFirst {
 
     private long skippedRound = -1;
 
-    /** Until it has caught up. A node whose link or processor cannot do both must give up listening, and follow blocks. */
+    /** Until it has caught up. A node whose link or processor cannot do both must give up listening, and follow blocks, unless it is needed. */
     private boolean isFull;
 
     private boolean yieldsLink;
@@ -51,7 +52,7 @@ public final class VoteFirst {
 
     /**
      * @param mayVote false on an empty or old disk, where a node catches up first (P6)
-     * @param roomBytes for the events of the rounds that wait, as they travel. With their actions decoded they take four times that
+     * @param roomBytes of the heap, for the events of the rounds that wait
      */
     public VoteFirst(Certifier certifier, Hashgraph graph, Peers peers, BooleanSupplier mayVote, long roomBytes) {
         this.roomBytes = roomBytes;
@@ -86,7 +87,10 @@ public final class VoteFirst {
     /** Only for the first event of a slot, or one liar could fill the room. */
     public void heard(CompactEvent event) {
         if (isOn && event.ref().round() > skippedRound) {
-            waitingBytes.merge(event.ref().round(), event.sizeBytes(), Long::sum);
+            waitingBytes.merge(
+                    event.ref().round(),
+                    EventLimits.heapBytes(certifier.roster().size(), event.payload()),
+                    Long::sum);
         }
     }
 
@@ -94,8 +98,9 @@ public final class VoteFirst {
      * Each round of an epoch gives one block, so an honest peer's height tells which round is certified, unless the epoch has ended.
      *
      * @param isAwaited whether the peers have left the graph behind, and cannot go on without it. It then never waits for the ledger
+     * @param canOthersManage whether the graph's newest rounds have a supermajority without this node
      */
-    public void sweep(boolean isAwaited) {
+    public void sweep(boolean isAwaited, boolean canOthersManage) {
         long lagBlocks = peers.honestHeight() - certifier.certified().height();
         long certifiedRound = certifier.ledgerRound() + lagBlocks;
         boolean havePeersGoneBack = peers.honestHeight() >= 0
@@ -112,27 +117,35 @@ public final class VoteFirst {
         boolean hasCaughtUp =
                 certifier.ledgerRound() >= certifier.certifiedRound() - 1 && !isLeftBehind && lagBlocks <= FRESH_ROUNDS;
         waitingBytes.headMap(certifier.ledgerRound(), true).clear();
-        if (isAwaited && isFull) {
-            waitingBytes.headMap(certifiedRound, true).clear();
-            certifier.leaveToBlocksThrough(certifiedRound);
-            isFull = false;
-        }
+        stillMillis = peers.honestHeight() > peersHeight ? 0 : stillMillis + SWEEP_MILLIS;
+        peersHeight = peers.honestHeight();
+        boolean isOrdering = graph.highestRound() >= certifiedRound;
         isFull = !hasCaughtUp
                 && (isFull
                         || waitingBytes.values().stream()
                                         .mapToLong(Long::longValue)
                                         .sum()
                                 >= roomBytes);
-        stillMillis = peers.honestHeight() > peersHeight ? 0 : stillMillis + SWEEP_MILLIS;
-        peersHeight = peers.honestHeight();
+        // A node that every round or certificate needs is never left behind. If it slowed down, so would everybody.
+        if (isFull && (isAwaited || (isOrdering && (!canOthersManage || areItsSignaturesNeeded())))) {
+            long leftRound = isAwaited ? certifiedRound : Math.min(certifiedRound, graph.decidedRound());
+            waitingBytes.headMap(leftRound, true).clear();
+            certifier.leaveToBlocksThrough(leftRound);
+            isFull = false;
+        }
         isNeeded = yieldsLink && (isNeeded || stillMillis >= STUCK_MILLIS);
         isOn = isWilling() && !peers.haveMovedOn() && (isLeftBehind || (isOn && !hasCaughtUp));
         if (isOn) {
             // A round that the floor passes undecided must be fetched, so a graph that is nearly keeping up is waited
             // for.
-            boolean isOrdering = graph.highestRound() >= certifiedRound;
             skippedRound = isOrdering ? skippedRound : certifiedRound;
             certifier.runAheadTo(isOrdering ? Math.min(certifiedRound, graph.decidedRound()) : certifiedRound);
         }
+    }
+
+    /** Seats may make events and sign no blocks. The peers have then lately asked this node to countersign, or have stopped. */
+    private boolean areItsSignaturesNeeded() {
+        return certifier.countersignedHeight() >= Math.max(0, peersHeight - FRESH_ROUNDS)
+                || stillMillis >= STUCK_MILLIS;
     }
 }

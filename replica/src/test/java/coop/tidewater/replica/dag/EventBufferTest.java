@@ -3,6 +3,7 @@ package coop.tidewater.replica.dag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
@@ -211,7 +212,8 @@ class EventBufferTest {
         for (int round = 1; round <= 130; round++) {
             buffer.receive(LIAR, CompactEvent.whole(event(new Slot(LIAR, round, 0), List.of(nowhere), MEBIBYTE)));
         }
-        assertThat(node.counters.count(Mark.EVENTS_OVER_LIMIT)).isEqualTo(130 - (Tuning.BUFFER_BYTES / SEATS >> 20));
+        assertThat(node.counters.count(Mark.EVENTS_OVER_LIMIT))
+                .isEqualTo(130 - (MemoryBudget.STANDARD.bufferedBytes() / SEATS >> 20));
     }
 
     @Test

@@ -2,6 +2,7 @@ package coop.tidewater.replica.dag;
 
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.hashgraph.Rules;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.event.Event;
@@ -63,6 +64,7 @@ final class TestGraph implements EventBuffer.Listener {
         buffer = new EventBuffer(
                 committee,
                 pace,
+                MemoryBudget.STANDARD.bufferedBytes(),
                 graph,
                 tips,
                 availability,

@@ -3,6 +3,7 @@ package coop.tidewater.replica.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockBody;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -43,15 +44,19 @@ class BlockSyncTest {
     private final TestNode node = new TestNode(4);
     private final Certifier certifier = certifierOf(node);
     private final Downloader downloader = new Downloader(node.peers, node, 1 << 30);
-    private final BlockSync sync = new BlockSync(
-            certifier,
-            ReplicaSettings.standard(0, 1, true, ReplayLimit.STANDARD, 1 << 20),
-            node.peers,
-            downloader,
-            new ReadGate(certifier, node.peers, List.of()),
-            node.effects,
-            node,
-            node.counters);
+    private BlockSync sync = syncWith(MemoryBudget.STANDARD);
+
+    private BlockSync syncWith(MemoryBudget memory) {
+        return new BlockSync(
+                certifier,
+                ReplicaSettings.standard(0, 1, true, ReplayLimit.STANDARD, 1 << 20, memory),
+                node.peers,
+                downloader,
+                new ReadGate(certifier, node.peers, List.of()),
+                node.effects,
+                node,
+                node.counters);
+    }
 
     static Certifier certifierOf(TestNode node) {
         return new Certifier(
@@ -149,6 +154,28 @@ class BlockSyncTest {
                 _ -> Signature.of(new byte[Signature.BYTES]));
         certifier.recovered(List.of(event), List.of());
         certifier.ordered(new OrderedRound(round, 0, 0, List.of(event)));
+    }
+
+    @Test
+    void blocksWaitForASlowLedgerOnlyAsFarAsTheirBytesFit() {
+        var small = new MemoryBudget(3L << 30, 32L * 3 * BODY.length);
+        sync = syncWith(small);
+        node.peers.seated().forEach(peer -> node.peers.claims(peer.id, NEWEST, 0));
+        for (int trip = 0; trip < 10; trip++) {
+            sync.sweep();
+            sync.tick();
+            downloader.tick();
+            node.pass(ROUND_TRIP_MILLIS);
+            List<TestNode.Sent> asked = List.copyOf(node.sent);
+            node.sent.clear();
+            asked.forEach(sent -> answer(sent.peer(), (Message.AskBlock) sent.message(), BODY));
+        }
+        assertThat(certifier.fetchedBytes()).isEqualTo(small.fetchedBytes());
+
+        certifier.applied(block(1, BODY).header(), node.roster);
+        certifier.tick(true);
+        sync.tick();
+        assertThat(certifier.nextHeight()).isEqualTo(5);
     }
 
     /** The link carries eleven of these blocks in a round trip, so it takes 55 at least. */

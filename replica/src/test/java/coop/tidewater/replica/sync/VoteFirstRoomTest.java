@@ -15,6 +15,7 @@ import coop.tidewater.replica.TestNode;
 import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.EventLimits;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,11 @@ class VoteFirstRoomTest {
     private final TestNode node = new TestNode(4);
     private final Certifier certifier = BlockSyncTest.certifierOf(node);
     private final VoteFirst voteFirst = new VoteFirst(
-            certifier, new Hashgraph(4, Rules.standard(4)), node.peers, () -> true, 2 * EVENT.sizeBytes());
+            certifier,
+            new Hashgraph(4, Rules.standard(4)),
+            node.peers,
+            () -> true,
+            2 * EventLimits.heapBytes(4, EVENT.payload()));
 
     @Test
     void onceItsRoomIsFullItsGraphRunsNoFurtherAheadAndItAsksForNoEvents() {
@@ -50,7 +55,7 @@ class VoteFirstRoomTest {
         peersReach(400);
         assertThat(voteFirst.isWilling()).isFalse();
 
-        voteFirst.sweep(true);
+        voteFirst.sweep(true, true);
 
         assertThat(voteFirst.isWilling()).isTrue();
         assertThat(certifier.certifiedRound() - certifier.ledgerRound()).isEqualTo(400);
@@ -61,7 +66,7 @@ class VoteFirstRoomTest {
     void oneLiarsHeightRaisesNoFloor() {
         peersReach(0);
         node.peers.claims(1, 1_000, 0);
-        voteFirst.sweep(false);
+        voteFirst.sweep(false, true);
 
         assertThat(certifier.certifiedRound()).isEqualTo(certifier.ledgerRound());
     }
@@ -82,7 +87,7 @@ class VoteFirstRoomTest {
         LongStream.range(100, 200).forEach(this::peersReach);
         assertThat(voteFirst.isWilling()).isFalse();
 
-        LongStream.range(0, Tuning.STUCK_MILLIS / Tuning.SWEEP_MILLIS).forEach(_ -> voteFirst.sweep(false));
+        LongStream.range(0, Tuning.STUCK_MILLIS / Tuning.SWEEP_MILLIS).forEach(_ -> voteFirst.sweep(false, true));
         peersReach(200);
         assertThat(voteFirst.isOn()).isTrue();
     }
@@ -100,6 +105,6 @@ class VoteFirstRoomTest {
 
     private void peersReach(long height) {
         node.peers.seated().forEach(peer -> node.peers.claims(peer.id, height, 0));
-        voteFirst.sweep(false);
+        voteFirst.sweep(false, true);
     }
 }

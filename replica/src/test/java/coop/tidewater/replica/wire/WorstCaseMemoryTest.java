@@ -2,6 +2,7 @@ package coop.tidewater.replica.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.tree.MemoryBudget;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.Tuning;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,6 @@ class WorstCaseMemoryTest {
                 + (long) EventLimits.PAYLOAD_ROUNDS * seats * EventLimits.emptyEventBytes(seats)
                 + allowances * EventLimits.allowanceBytes(seats, 1)
                 + OTHER_FORKS_BYTES
-                + liars * Math.max(Tuning.BUFFER_BYTES / seats, Tuning.MIN_SENDER_BUFFER_BYTES);
+                + liars * Math.max(MemoryBudget.STANDARD.bufferedBytes() / seats, Tuning.MIN_SENDER_BUFFER_BYTES);
     }
 }

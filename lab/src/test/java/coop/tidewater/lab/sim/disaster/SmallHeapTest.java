@@ -73,6 +73,32 @@ class SmallHeapTest {
         });
     }
 
+    /** Its room for the events that wait is full within a few seconds. */
+    @Test
+    void withNoSeatToSpareOneLaggingLedgerSlowsNobody() throws IOException {
+        play(7, 1, (federation, nodes) -> {
+            Computer laggard = nodes.getFirst();
+            restartWith(SMALL, federation, List.of(laggard));
+            nodes.subList(5, 7).forEach(node -> node.stop(false));
+            federation.pass(2_000);
+            long usual = blocksInFiveSeconds(federation, nodes.get(1));
+
+            laggard.holdLedger(15_000);
+            for (int turn = 0; turn < 3; turn++) {
+                assertThat(blocksInFiveSeconds(federation, nodes.get(1))).isGreaterThan(usual / 2);
+            }
+            long reached = heightOf(nodes.get(1));
+            assertThat(federation.passUntil(PATIENCE_MILLIS, () -> heightOf(laggard) > reached))
+                    .isTrue();
+        });
+    }
+
+    private static long blocksInFiveSeconds(Federation federation, Computer node) {
+        long before = heightOf(node);
+        federation.pass(5_000);
+        return heightOf(node) - before;
+    }
+
     private static void restartWith(MemoryBudget memory, Federation federation, List<Computer> nodes) {
         for (Computer node : nodes) {
             node.stop(false);
