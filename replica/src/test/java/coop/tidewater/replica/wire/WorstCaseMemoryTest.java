@@ -15,35 +15,34 @@ class WorstCaseMemoryTest {
 
     private static final long DEFAULT_ROOM_BYTES = 3L << 30;
 
-    /** The bounds of the node's {@code PayloadSpill} and {@code SignaturePool}. */
-    private static final long PAYLOADS_ON_THE_HEAP_BYTES = (256 + 4 * 64) << 20;
+    private static final MemoryBudget SMALLEST = new MemoryBudget(8L << 30, 3L << 30);
 
     /** Of backed forks and the names at the floor, among 300 seats. Journal 620. */
     private static final long OTHER_FORKS_BYTES = 500_000_000;
 
     @Test
     void whatLiarsCanMakeANodeHoldFitsItsHeapAmong100() {
-        assertThat(bytesAmong(100)).isLessThan(ROOM_BYTES);
+        assertThat(bytesAmong(100, MemoryBudget.STANDARD)).isLessThan(ROOM_BYTES);
     }
 
     @Test
     void andTheDefaultHeapAmong300() {
-        assertThat(bytesAmong(300)).isLessThan(DEFAULT_ROOM_BYTES);
+        assertThat(bytesAmong(300, MemoryBudget.STANDARD)).isLessThan(DEFAULT_ROOM_BYTES);
     }
 
     @Test
     @ExpectedToFail(value = "bug-k-64: the limits add up to more", withExceptions = AssertionError.class)
     void andTheSmallestHeapAmong300() {
-        assertThat(bytesAmong(300)).isLessThan(ROOM_BYTES);
+        assertThat(bytesAmong(300, SMALLEST)).isLessThan(ROOM_BYTES);
     }
 
-    private static long bytesAmong(int seats) {
+    private static long bytesAmong(int seats, MemoryBudget memory) {
         long liars = Roster.tolerated(seats);
         long allowances = (seats - 1 - liars) * liars + liars * (liars - 1) / 2;
-        return PAYLOADS_ON_THE_HEAP_BYTES
+        return memory.payloadBytes() + memory.decodedBytes()
                 + (long) EventLimits.PAYLOAD_ROUNDS * seats * EventLimits.emptyEventBytes(seats)
                 + allowances * EventLimits.allowanceBytes(seats, 1)
                 + OTHER_FORKS_BYTES
-                + liars * Math.max(MemoryBudget.STANDARD.bufferedBytes() / seats, Tuning.MIN_SENDER_BUFFER_BYTES);
+                + liars * Math.max(memory.bufferedBytes() / seats, Tuning.MIN_SENDER_BUFFER_BYTES);
     }
 }
