@@ -15,7 +15,7 @@
 |---|---|---|---|
 | A transfer | 109 | 388 | 756 |
 | A post of 2,000 bytes | 2,125 | 4,604 | 8,820 |
-| 256 short rows | 1,684 | 4,380 | 7,824 |
+| 256 short rows, which took 24,084 as objects | 1,684 | 4,380 | 7,824 |
 | A roll of 1,000 | 2,110 | 6,119 | 8,760 |
 | Eight deletions of records | 141 | 1,044 | 1,652 |
 

@@ -9,4 +9,6 @@ cut off, and again 10 to 25 s into a start without peers. So did one of 8 GB tha
 **Fix.** The ledger's writer begins no block while the uncertified ones fill an eighth of the heap. [The decision](../decisions/v5-one-budget-of-memory.md) has the options, and why that cannot deadlock.
 
 **Tests.** `SmallHeapTest` runs whole nodes in simulated time. In one case a lagging node starts without peers. In two others every block is larger than the share: with no seat to spare, through a change of roster, and after all have lost power with long logs.
-The mutant `uncertified-blocks-fill-the-heap` takes the fix out.
+The mutant `uncertified-blocks-fill-the-heap` takes the fix out: the node then holds 602,075 bytes after 3 s of lag, where its share is 131,072.
+
+**Still open:** a rescue from such a ledger holds all the blocks that it derives.

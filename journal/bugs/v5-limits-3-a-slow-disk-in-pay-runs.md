@@ -11,4 +11,4 @@ and the statements' lines that waited for the disk were not counted at all. A hi
 
 **Tests.** `SmallHeapTest`, `HeapWeightsTest`, `WriteBehindTest.whatAStepKeepsCountsAgainstTheRoomUntilItHasRun`, `CheckedAheadTest` and `BlockSyncTest.blocksWaitForASlowLedgerOnlyAsFarAsTheirBytesFit`.
 
-**Cost.** On a small heap the writer waits for a slow disk sooner, and fewer receipts and pages are cached. At 4 GiB no share is smaller than the limit that it replaces, but for the cached receipts' overhead.
+**Cost.** On a small heap the writer waits for a slow disk sooner, and fewer receipts and pages are cached. At 4 GiB the shares are about what the limits were.

@@ -7,4 +7,4 @@
 **Fix.** They are cached pools, whose threads end after a minute without work. The door's schedulers already limit how many tasks run at once.
 To let the fixed pools' threads time out would not do: they take turns, so one read a second would keep all 64 alive.
 
-**Test.** `ArchiveReadsTest.oldReadsThatComeOneByOneShareAFewThreads`. The two hours were not run again.
+**Test.** `ArchiveReadsTest.oldReadsThatComeOneByOneShareAFewThreads`, which counts 40 threads without the fix. The two hours were not run again.

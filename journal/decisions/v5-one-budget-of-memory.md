@@ -58,6 +58,9 @@ Actions are weighed by a formula, which errs upwards by up to two times. The dec
 
 ## What is left
 
+- A rescue applies every round that the logs decide, and holds those blocks until its restart is signed. That cannot wait for certificates, so it would take a ledger that lets go of its undo logs, and a second pass to certify. It was not built.
+  A ledger that was level needs only the few blocks that were under way. `ForkedVoterInARescueTest.aRescueTakesNoMoreOfTheHeapForALongerLog` is expected to fail.
+- A liar's junk at a far height can fill half the room for unchecked blocks, so that a returning node asks for one block at a time until it gets there. That costs time, and no memory. To check blocks out of turn would cost each honest catch-up a second check.
 - One round's actions are decoded together, at up to eight times their bytes. Only a rule of validity could bound a round.
 - A start reads all logged events. Their payloads go to the disk beyond their share, but their headers stay.
 - `Mender.standbyFor` keeps a shard of one period, and `BorrowedCopy` a period: up to 256 and 512 MB among four seats, by calculation.

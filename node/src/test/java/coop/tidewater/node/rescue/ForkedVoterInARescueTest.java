@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Node 2 has lost its disk. Nodes 0 and 1 have decided round 0 with the liar's firm vote, and have signed its
@@ -78,6 +79,27 @@ class ForkedVoterInARescueTest {
         remains.add(offerOf(signersLog));
 
         assertThat(lastBlocksOf(remains).get(1).header().timeMillis()).isEqualTo(newestOrderedRound);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "limits-1: a rescue holds every block that it derives",
+            withExceptions = AssertionError.class)
+    void aRescueTakesNoMoreOfTheHeapForALongerLog() {
+        genesis = found(Version.newest());
+        Event[] tips = {};
+        var heldBytes = new ArrayList<Long>();
+        for (int round = 0; round <= 40; round++) {
+            tips = new Event[] {admit(0, round, tips), admit(1, round, tips), admit(LIAR, round, tips)};
+            if (round == 10 || round == 40) {
+                try (Ledger ledger = Ledger.open(genesis, store.copy())) {
+                    new LiveEngine(ledger).applyDecided(new LoggedEvents(signersLog, List.of()), _ -> false);
+                    heldBytes.add(ledger.uncertifiedBytes());
+                }
+            }
+        }
+
+        assertThat(heldBytes.getLast()).isLessThan(2 * heldBytes.getFirst());
     }
 
     private List<LastBlocks.Uncertified> lastBlocksOf(Remains remains) {

@@ -39,7 +39,8 @@ class WorstCaseMemoryTest {
     private static long bytesAmong(int seats, MemoryBudget memory) {
         long liars = Roster.tolerated(seats);
         long allowances = (seats - 1 - liars) * liars + liars * (liars - 1) / 2;
-        return memory.payloadBytes() + memory.decodedBytes()
+        return memory.payloadBytes()
+                + memory.decodedBytes()
                 + (long) EventLimits.PAYLOAD_ROUNDS * seats * EventLimits.emptyEventBytes(seats)
                 + allowances * EventLimits.allowanceBytes(seats, 1)
                 + OTHER_FORKS_BYTES
