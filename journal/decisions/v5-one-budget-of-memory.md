@@ -65,3 +65,9 @@ Actions are weighed by a formula, which errs upwards by up to two times. The dec
 - A start reads all logged events. Their payloads go to the disk beyond their share, but their headers stay.
 - `Mender.standbyFor` keeps a shard of one period, and `BorrowedCopy` a period: up to 256 and 512 MB among four seats, by calculation.
 - Each kind of unchecked answer keeps its 64 MiB, since that is also the longest that can be fetched.
+
+## What was run
+
+The change to the replica passed both simulations of 300 nodes, 200 random seeds and 12 disasters. `sim --check` was broken off for want of processor time after the scenario `stall`, with all 139 limits until then kept.
+The four scripts that first showed these bugs have not been run to an end on the fixes. The machine was so starved that two of them did not show their bugs on version 4 either. So the fixes rest on simulated nodes and on tests of their parts,
+and their cost on real processes is not measured.
