@@ -39,6 +39,8 @@ The steps before a change of keys stood in the command and in the page, and prog
 
 ## Open
 
+Each has an expected failure in `HandingOverTest`.
+
 - **A program that signs a rotation itself,** without `prepareFor`, hands nothing over. Signing needs no node, so it cannot check. Guardians and officers cannot either: see [keys that have left](v4-keys-that-have-left.md).
 - **A leaver gives the secrets to eight members.** If all of those and every other holder then refuse to answer, a ninth stays locked out. Giving them to everybody takes an action for each device, of up to 33,000. Not yet tried:
   one key epoch that carries 16 earlier ones, which would reach all members of a space that shows its past.

@@ -69,10 +69,11 @@ final class Scheduler {
         boolean isRealTimeFull = false;
         for (Job job : List.copyOf(waiting)) {
             boolean isRealTime = job.kind() == Job.Kind.REAL_TIME;
-            if (!isReady(job) || (isRealTime && isRealTimeFull)) {
+            boolean isAwaited = job.stage().equals(Job.SETUP); // It is short, and most others wait for it.
+            if (!isReady(job) || (isRealTime && isRealTimeFull && !isAwaited)) {
                 continue;
             }
-            if (running.isEmpty() || (hasCoresFor(job) && hasMemoryFor(job))) {
+            if (running.isEmpty() || isAwaited || (hasCoresFor(job) && hasMemoryFor(job))) {
                 start(job);
             } else if (isRealTime) {
                 isRealTimeFull = true; // Otherwise small jobs would keep passing a large one.

@@ -17,11 +17,13 @@ import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key that takes another's place reads all that the old one could. */
 @Timeout(300)
@@ -233,6 +235,67 @@ class HandingOverTest {
 
             keepOnly("phone", network);
             assertThat(network.succeeds("statement phone")).contains("Plumber");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "v5-n-64-to-66: the ledger takes an envelope for a key that has left",
+            withExceptions = AssertionError.class)
+    void soIsWhatIsPaidJustAfterIt() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            network.succeeds("key new phone");
+            Files.writeString(
+                    folder.resolve("late"), network.succeeds("pay alice 5 --reference Plumber --sign-only --as bob"));
+            network.succeeds("key rotate phone --as alice");
+
+            network.succeeds("send @late");
+
+            keepOnly("phone", network);
+            assertThat(network.succeeds("statement phone")).contains("Plumber");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "v5-n-64-to-66: an outbox signs a rotation without a hand-over",
+            withExceptions = AssertionError.class)
+    void aProgramThatOnlyRotatesItsKeyStillReadsItsPosts() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            Wallet wallet = network.wallet();
+            postBeforeBobJoins("", network);
+            network.succeeds("key new phone");
+            try (var client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {
+                var rotation = new Operation.RotateKey(wallet.keyFor(0, "phone"));
+                new Outbox(client, wallet.path())
+                        .perform(Intention.of(0, wallet.key("alice").secret(), rotation));
+            }
+
+            wallet.link(wallet.key("phone"), 0);
+            keepOnly("phone", network);
+            assertThat(network.succeeds("space read 1 --as phone")).contains("minutes");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "v5-n-64-to-66: a leaver gives the secrets to eight members",
+            withExceptions = AssertionError.class)
+    void aNinthMemberReadsThoughTheFirstEightNeverAnswer() throws IOException {
+        try (var network = new SmallNetwork(folder);
+                var client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD)) {
+            var assembly = new Assembly(client, network.wallet().key("steward"), 10);
+            Assembly.Device leaver = assembly.members.getFirst();
+            leaver.posts("minutes");
+            Assembly.Device ninth = assembly.members.stream()
+                    .skip(1)
+                    .max(Comparator.comparingLong(member -> member.account))
+                    .orElseThrow()
+                    .addsAnother();
+
+            leaver.visit().handOverToMembers();
+
+            assertThat(ninth.readsTheNewest()).hasValue("minutes");
         }
     }
 
