@@ -1,6 +1,6 @@
 # A rescue from a follower left a period that no node could give
 
-**Open.** Found by a fresh disaster at `5ab7e900`: `./commons sim --disasters --first-seed 77001294 --seeds 1 --verbose`. The seed passes at `dc48c231` and `62bd2ca4`, which proves little, since a seed's story changes with the code.
+**[Mended](v5-n-45-a-rescue-merges-ledgers.md).** Found by a fresh disaster at `5ab7e900`: `./commons sim --disasters --first-seed 77001294 --seeds 1 --verbose`. The seed passes at `dc48c231` and `62bd2ca4`, which proves little, since a seed's story changes with the code.
 
 **How it showed.** After the second rescue all four seats served, but for a minute each went on asking for its shards of period 12, which has block 253. The simulator demands that none is lacking. No answer was wrong, and nothing was signed twice.
 

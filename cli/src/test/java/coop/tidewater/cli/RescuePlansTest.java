@@ -1085,14 +1085,34 @@ class RescuePlansTest {
         assertThat(fails("lock", BEST))
                 .contains(
                         "fewer than 2 nodes have a current state",
-                        "[" + BEST + "] to 1 more",
-                        "nodes that have lost their data");
+                        "[" + BEST + "] run 'rescue lend'",
+                        "at least 1 more");
         assertNobodySigns();
 
-        lendLedger(node(BEST).data(), STALE);
+        each("lend", BEST);
         each("endorse", STALE);
         each("lock", ALL);
         each("sign", HONEST);
+        assertThat(succeeds("finish", STALE)).contains("Start the node.");
+    }
+
+    @Test
+    void aLentLedgerThatIsDamagedIsPassedOver() throws IOException {
+        loseState(STALE);
+        loseState(LIAR);
+        each("offer", ALL);
+        plan(BEST);
+        each("lend", BEST);
+        try (Stream<Path> files = Files.list(shared("ledger"))) {
+            for (Path file :
+                    files.filter(name -> name.toString().endsWith(".sst")).toList()) {
+                Files.write(file, new byte[(int) Files.size(file)]);
+            }
+        }
+
+        assertThat(succeeds("endorse", STALE)).contains("is passed over");
+        each("endorse", EMPTIED, BEST, LIAR);
+        assertThat(fails("lock", BEST)).contains("fewer than 2 nodes have a current state");
     }
 
     /** Or the others would give up their epoch for a restart that can never have enough signatures. */

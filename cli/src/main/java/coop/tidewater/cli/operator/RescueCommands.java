@@ -110,6 +110,16 @@ public final class RescueCommands {
     }
 
     @Command(
+            name = "lend",
+            description =
+                    "Only if 'lock' asks for it: put a copy of your node's ledger in the folder, for nodes without a current state.")
+    void lend(@Mixin Home home, @Mixin Place place) throws IOException {
+        try (Rescue rescue = place.open(home)) {
+            rescue.lend();
+        }
+    }
+
+    @Command(
             name = "lock",
             description =
                     "4. Once all have endorsed the plan, bind your node to it. There is no way back: it gives up the epoch that has stopped.")

@@ -18,7 +18,7 @@ import java.util.OptionalLong;
  * The actions of one block whose rules have thrown, by their places: journal/decisions/v5-a-rule-that-throws.md. A pass goes on after a
  * throw, only to find the others, so that many of them seldom cost the block more than one further pass.
  */
-final class RuleFailures {
+public final class RuleFailures {
     private static final System.Logger LOG = System.getLogger(RuleFailures.class.getName());
 
     /** What a mistake in computing throws, alike on every node. Disks, memory, threads and whatever is closed throw others. */
@@ -68,6 +68,10 @@ final class RuleFailures {
         return failures;
     }
 
+    public static boolean isAlikeOnEveryNode(RuntimeException thrown) {
+        return OF_RULES.stream().anyMatch(kind -> kind.isInstance(thrown));
+    }
+
     boolean has(int place) {
         return failed.get(place);
     }
@@ -85,7 +89,7 @@ final class RuleFailures {
 
     /** Throws it on, unless it is to become a verdict. */
     void note(int place, Action action, RuntimeException thrown) {
-        if (!areVerdicts || OF_RULES.stream().noneMatch(kind -> kind.isInstance(thrown))) {
+        if (!areVerdicts || !isAlikeOnEveryNode(thrown)) {
             throw thrown;
         }
         if (isFirstPass && !hasThrown) {

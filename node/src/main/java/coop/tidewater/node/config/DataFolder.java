@@ -41,6 +41,7 @@ public final class DataFolder implements Closeable {
     private static final String EVENTS = "events";
     private static final String LEDGER = "ledger";
     static final String VERSION_1_EVENTS = "events-v1";
+    private static final String SCRATCH = "scratch";
     private static final String SCRATCH_COPY = "scratch-copy";
     private static final String NEXT_LEDGER = "ledger-next";
     private static final String VERSION = "version";
@@ -333,7 +334,26 @@ public final class DataFolder implements Closeable {
     /** A place for the ledger that an audit founds, with nothing in it. Any copy of the ledger is deleted too. */
     public Path clearScratch() throws IOException {
         delete(folder.resolve(SCRATCH_COPY));
-        return delete(folder.resolve("scratch"));
+        return delete(folder.resolve(SCRATCH));
+    }
+
+    /** The copy shares no file with the ledger, since others can write to it. It has that name only once it is whole. */
+    public void lendLedger(Path copy) throws IOException {
+        Path draft = FlatFolders.copy(ledger(), delete(copy.resolveSibling(copy.getFileName() + ".new")));
+        Files.move(draft, delete(copy), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Copies another node's ledger into the {@linkplain #clearScratch scratch folder}. */
+    public Path borrowLedger(Path lent) throws IOException {
+        Path copy = FlatFolders.copy(lent, clearScratch());
+        UnwrittenSectors.mend(copy);
+        TornLog.mend(copy);
+        return copy;
+    }
+
+    /** In place of the node's own, which is deleted. */
+    public void keepBorrowedLedger() throws IOException {
+        replaceLedgerBy(folder.resolve(SCRATCH));
     }
 
     /** A copy of the ledger, which shares its large files. */

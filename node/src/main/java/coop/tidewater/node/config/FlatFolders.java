@@ -58,6 +58,14 @@ final class FlatFolders {
         return copy;
     }
 
+    static Path copy(Path folder, Path copy) throws IOException {
+        Files.createDirectories(copy);
+        for (Path file : filesIn(folder)) {
+            Files.copy(file, copy.resolve(String.valueOf(file.getFileName())));
+        }
+        return copy;
+    }
+
     /** Takes no room, where the file can have a second name. */
     static void share(Path file, Path twin) throws IOException {
         try {

@@ -29,8 +29,18 @@ sealed interface Engine extends AutoCloseable permits LiveEngine, Version1Engine
      * Applies the rounds of the present epoch that the events decide, and gives their blocks.
      *
      * @param stopsAfter asked about the newest block before each further one
+     * @throws FailedRound if a rule throws
      */
     List<BlockHeader> applyDecided(LoggedEvents events, Predicate<BlockHeader> stopsAfter);
+
+    /** The same, for a ledger that is to apply nothing more. No node can have signed a round in which a rule fails. */
+    default List<BlockHeader> applyUntilARuleFails(LoggedEvents events) {
+        try {
+            return applyDecided(events, _ -> false);
+        } catch (FailedRound failed) {
+            return failed.decidedBefore();
+        }
+    }
 
     byte[] uncertifiedBody(long height);
 

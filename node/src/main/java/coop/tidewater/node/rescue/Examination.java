@@ -75,6 +75,7 @@ final class Examination {
                 !derived.isEmpty() && derived.getLast().header().equals(plan.restart()),
                 "this node's disk, or the offer of a node that is left out, decides more than the plan saves. Make the plan again");
         derived.forEach(this::requireCanCertify);
+        last.failed().map(FailedRound::advice).ifPresent(say);
         return plan.headers().containsAll(Uncertified.headersOf(derived));
     }
 

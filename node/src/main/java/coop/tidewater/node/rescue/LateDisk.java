@@ -69,7 +69,7 @@ public final class LateDisk {
     public long reachableHeight() {
         return engine.canApply()
                 ? engine.certified().header().height()
-                        + engine.applyDecided(logged, _ -> false).size()
+                        + engine.applyUntilARuleFails(logged).size()
                 : engine.certified().header().height();
     }
 
@@ -109,7 +109,7 @@ public final class LateDisk {
 
     /** A ledger syncs the block that ends an epoch, so it is in the last epoch that its node can have given receipts from. */
     private List<BlockHeader> decidedFrom(long height) {
-        return engine.applyDecided(logged, _ -> false).stream()
+        return engine.applyUntilARuleFails(logged).stream()
                 .filter(header -> header.height() >= height && header.actionCount() > 0)
                 .toList();
     }

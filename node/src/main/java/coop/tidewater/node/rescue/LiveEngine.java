@@ -6,6 +6,7 @@ import coop.tidewater.hashgraph.OrderedRound;
 import coop.tidewater.hashgraph.Rules;
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.execution.CheckedEvent;
+import coop.tidewater.ledger.execution.RuleFailures;
 import coop.tidewater.protocol.block.Block;
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.block.CertifiedHeader;
@@ -61,8 +62,13 @@ record LiveEngine(Ledger ledger) implements Engine {
             List<CheckedEvent> checked = round.events().stream()
                     .map(event -> CheckedEvent.of(event, committee))
                     .toList();
-            ledger.apply(committee.id().number(), round.round(), round.timeMillis(), round.judgeMillis(), checked)
-                    .ifPresent(applied -> blocks.add(applied.header()));
+            BlockHeader last = ledger.applied();
+            try {
+                ledger.apply(committee.id().number(), round.round(), round.timeMillis(), round.judgeMillis(), checked)
+                        .ifPresent(applied -> blocks.add(applied.header()));
+            } catch (RuntimeException thrown) {
+                throw RuleFailures.isAlikeOnEveryNode(thrown) ? new FailedRound(last, blocks, thrown) : thrown;
+            }
         }
         return blocks;
     }

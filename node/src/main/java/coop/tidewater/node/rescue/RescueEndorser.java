@@ -48,9 +48,17 @@ record RescueEndorser(StoppedNode node, RescueFolder folder, InstantSource clock
         }
 
         boolean isWorkedOut;
+        byte[] ownRemains;
         try (StoppedLedger ledger = node.openCopyOfLedger()) {
-            isWorkedOut = examination.workOut(ledger, node.ownRemains(ledger));
+            ownRemains = node.ownRemains(ledger);
+            new RemadeBlocks(node, folder).vouch(ledger.engine());
+            isWorkedOut = examination.workOut(ledger, ownRemains);
         }
+        isWorkedOut = isWorkedOut
+                || node.withLentLedger(
+                        folder,
+                        say,
+                        lent -> new Examination(plan, node.genesis(), folder, _ -> {}).workOut(lent, ownRemains));
         requireLogEndsBy(plan);
         check(
                 node.bindingLock(folder, roster).stream()

@@ -2,21 +2,18 @@ package coop.tidewater.node.rescue;
 
 import static coop.tidewater.node.rescue.Rescue.check;
 
+import coop.tidewater.ledger.Ledger;
 import coop.tidewater.node.config.DataFolder;
+import coop.tidewater.node.config.SetupException;
 import coop.tidewater.node.rescue.LastBlocks.Uncertified;
 import coop.tidewater.protocol.block.BlockHeader;
-import coop.tidewater.protocol.block.Certificate;
 import coop.tidewater.protocol.block.CertifiedHeader;
-import coop.tidewater.protocol.crypto.Bls;
-import coop.tidewater.protocol.crypto.BlsSignature;
 import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /** The step {@link Rescue#finish}: takes the signed blocks into the ledger, and readies the folder for the next epoch. */
@@ -25,9 +22,8 @@ record RescueFinisher(StoppedNode node, RescueFolder folder, Consumer<String> sa
         Remains remains = Remains.of(node.genesis(), plan.remains());
         Roster roster = remains.newestRoster();
         Committee closing = remains.lineage().newest();
-        check(
-                folder.shares(plan, plan.restart(), closing).size() >= roster.supermajority(),
-                "only " + folder.tally(plan, closing));
+        Shares onRestart = folder.shares(plan, plan.restart(), closing);
+        check(onRestart.certified().isPresent(), "only " + onRestart.tally());
         check(remains.isKeptBy(plan.headers()), Examination.DOES_NOT_FOLLOW);
         boolean isFresh = plan.beginsAFreshEpoch();
 
@@ -36,9 +32,9 @@ record RescueFinisher(StoppedNode node, RescueFolder folder, Consumer<String> sa
             saveWhatOnlyTheLogDecides(plan.restart());
         }
         boolean holdsRestart;
+        boolean isBlank;
         try (var ledger = node.openLedger()) {
-            holdsRestart = ledger.engine().lineage().endOf(plan.restart().epoch()).stream()
-                    .anyMatch(change -> change.lastBlock().header().equals(plan.restart()));
+            holdsRestart = holdsRestart(ledger, plan);
             if (!holdsRestart) {
                 // With its own events, since the planner may have left out one that holds a post's text.
                 remains.add(node.ownRemains(ledger));
@@ -46,12 +42,13 @@ record RescueFinisher(StoppedNode node, RescueFolder folder, Consumer<String> sa
                         remains.isKeptBy(plan.headers()),
                         "this node holds block " + remains.top().height()
                                 + ", which the restart has lost. Keep its data folder as the record of that, and start it with an empty one");
-                holdsRestart = takeIn(
-                        ledger,
-                        plan,
-                        new LastBlocks(ledger, remains, plan.nonce(), Optional.of(plan.restart())).derive());
+                new RemadeBlocks(node, folder).takeIn(ledger, remains, plan.restart(), say);
+                holdsRestart = takeIn(ledger, plan, remains);
             }
+            isBlank = ledger.engine().certified().header().height() == 0
+                    && ledger.engine().block(1).isEmpty();
         }
+        holdsRestart = holdsRestart || takeInLentLedger(plan, remains, isBlank);
         // Only now is it sure that the next epoch begins with this restart, and so after whatever the node has
         // forgotten.
         if (isFresh
@@ -90,21 +87,36 @@ record RescueFinisher(StoppedNode node, RescueFolder folder, Consumer<String> sa
                 || RescueLock.read(node.data()).filter(RescueLock::hadStopped).isPresent();
     }
 
+    /** It replaces only a ledger that holds no block. Any other may have the only copy of some, so it is merged into that. */
+    private boolean takeInLentLedger(RescuePlan plan, Remains remains, boolean isOwnBlank) throws IOException {
+        boolean holdsRestart = node.withLentLedger(
+                folder,
+                say,
+                lent -> (holdsRestart(lent, plan) || takeIn(lent, plan, remains))
+                        && (isOwnBlank || (lent.engine() instanceof LiveEngine(Ledger live) && node.mergeFrom(live))));
+        if (holdsRestart && isOwnBlank) {
+            node.data().keepBorrowedLedger();
+        }
+        return holdsRestart;
+    }
+
+    private static boolean holdsRestart(StoppedLedger ledger, RescuePlan plan) {
+        return ledger.engine().lineage().endOf(plan.restart().epoch()).stream()
+                .anyMatch(change -> change.lastBlock().header().equals(plan.restart()));
+    }
+
     /** False for a node that is further behind than the plan begins, which catches up in the usual way. */
-    private boolean takeIn(StoppedLedger ledger, RescuePlan plan, List<Uncertified> derived) throws IOException {
+    private boolean takeIn(StoppedLedger ledger, RescuePlan plan, Remains remains) throws IOException {
+        List<Uncertified> derived = new LastBlocks(ledger, remains, plan.nonce(), Optional.of(plan.restart())).derive();
         if (derived.isEmpty() || !plan.headers().containsAll(Uncertified.headersOf(derived))) {
             return false;
         }
         var certified = new ArrayList<CertifiedHeader>();
         for (Uncertified block : derived) {
-            SortedMap<Integer, BlsSignature> shares = folder.shares(plan, block.header(), block.signers());
-            check(
-                    shares.size() >= block.signers().roster().supermajority(),
-                    "block " + block.header().height() + " lacks signatures");
-            var signers = new BitSet();
-            shares.keySet().forEach(signers::set);
-            BlsSignature sum = Bls.aggregate(List.copyOf(shares.values())).orElseThrow();
-            certified.add(new CertifiedHeader(block.header(), new Certificate(signers, sum)));
+            certified.add(folder.shares(plan, block.header(), block.signers())
+                    .certified()
+                    .orElseThrow(
+                            () -> new SetupException("block " + block.header().height() + " lacks signatures")));
         }
         certified.forEach(ledger::certify);
         return true;

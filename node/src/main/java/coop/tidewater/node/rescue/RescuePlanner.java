@@ -39,11 +39,17 @@ record RescuePlanner(StoppedNode node, RescueFolder folder, InstantSource clock,
             plan = lock.get().plan().again(digests, timeMillis);
         } else {
             Hash nonce = RescuePlan.nonceOf(digests);
-            List<Uncertified> derived = new LastBlocks(ledger, remains, nonce, Optional.empty()).derive();
+            new RemadeBlocks(node, folder).vouch(ledger.engine());
+            var last = new LastBlocks(ledger, remains, nonce, Optional.empty());
+            List<Uncertified> derived = last.derive();
             check(
                     !derived.isEmpty(),
                     "this node's state does not reach block " + remains.top().height()
+                            + last.failed()
+                                    .map(round -> ", since " + round.getMessage())
+                                    .orElse("")
                             + ". Have another make the plan");
+            last.failed().map(FailedRound::advice).ifPresent(say);
             plan = new RescuePlan(
                     remains.bytes(),
                     Uncertified.headersOf(derived),

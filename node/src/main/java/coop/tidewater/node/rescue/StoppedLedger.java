@@ -46,9 +46,14 @@ final class StoppedLedger implements AutoCloseable {
         if (engine instanceof Version1Engine
                 && !engine.canApply()
                 && engine.applied().equals(block.header())) {
-            engine.close();
-            engine = opener.get();
+            reopen();
         }
+    }
+
+    /** It forgets all that is not certified. */
+    void reopen() {
+        engine.close();
+        engine = opener.get();
     }
 
     @Override

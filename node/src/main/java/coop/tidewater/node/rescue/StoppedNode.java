@@ -1,5 +1,8 @@
 package coop.tidewater.node.rescue;
 
+import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.execution.DivergenceException;
+import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.V1Log;
 import coop.tidewater.node.Platform;
 import coop.tidewater.node.config.DataFolder;
@@ -14,8 +17,10 @@ import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.roster.Roster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** A stopped node's keys, folder and event log, as a rescue uses them. It holds the folder's lock. */
@@ -81,6 +86,30 @@ record StoppedNode(
 
     StoppedLedger openLedger() {
         return StoppedLedger.open(config, genesis, data, data.ledger(), platform);
+    }
+
+    interface Use {
+        boolean of(StoppedLedger ledger) throws IOException;
+    }
+
+    /** With a copy of the ledger that is lent in the folder. False if there is none, or it is damaged: anybody may have put it there. */
+    boolean withLentLedger(RescueFolder folder, Consumer<String> say, Use use) throws IOException {
+        if (!Files.isDirectory(folder.lentLedger())) {
+            return false;
+        }
+        try (var lent = StoppedLedger.open(config, genesis, data, data.borrowLedger(folder.lentLedger()), platform)) {
+            return use.of(lent);
+        } catch (StoreException | DivergenceException unsound) {
+            say.accept(folder.lentLedger() + " is passed over: " + unsound.getMessage());
+            return false;
+        }
+    }
+
+    /** Says whether the node's own ledger has reached that one's newest block. */
+    boolean mergeFrom(Ledger lent) {
+        try (Ledger own = Recovery.openLedger(config, genesis, data, platform)) {
+            return new LedgerMerge(own, lent).run();
+        }
     }
 
     /** From here on no release that runs a retired version takes the folder. */

@@ -41,6 +41,12 @@
  * times. So the later plan's endorsements release whoever is locked on the earlier, and the honest nodes can always
  * finish by themselves. Only a lying planner and a fast clock together can make a node wait, or be left out.
  *
+ * <p><b>A round in which a rule throws</b> has no block, so no honest node has signed one. The restart takes its place. A node on which the
+ * rule does not throw works out one block more, and refuses.
+ *
+ * <p><b>No copy of history is lost.</b> A lent ledger replaces only one that has no block, and is {@linkplain LedgerMerge merged} into any
+ * other. Older blocks that only a log still decides are {@linkplain RemadeBlocks signed again}.
+ *
  * <p><b>Limits.</b> A rescue keeps the seats as they were. The planner cannot read what only an archive holds. A disk
  * that turns up late lists only the abandoned blocks that it still holds.
  */

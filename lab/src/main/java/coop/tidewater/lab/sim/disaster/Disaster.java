@@ -63,9 +63,6 @@ public final class Disaster {
     /** Since all last served. */
     private final Set<Computer> forgetful = new HashSet<>();
 
-    /** Those that have lost their ledgers since then. */
-    private final Set<Computer> bereft = new HashSet<>();
-
     /** It held everything when all last served, and keeps its ledger, since no rescue can bring back what is on no disk. */
     private Computer keeper;
 
@@ -305,9 +302,6 @@ public final class Disaster {
             if (loss.isForgetting()) {
                 forgetful.add(victim);
             }
-            if (loss.takesTheLedger()) {
-                bereft.add(victim);
-            }
             if (isLate) {
                 late.add(victim);
             }
@@ -391,7 +385,7 @@ public final class Disaster {
             var present = federation.computers().stream()
                     .filter(computer -> !late.contains(computer))
                     .toList();
-            var rescuers = new Rescuers(federation, present, bereft, random);
+            var rescuers = new Rescuers(federation, present, random);
             Optional<String> obstacle = rescuers.rescue();
             require(obstacle.isEmpty(), "the rescue cannot be finished: " + obstacle.orElse(""));
             rescuers.takingPart().forEach(late::remove);
@@ -409,7 +403,6 @@ public final class Disaster {
                 .monitor()
                 .audit(node, node.running().orElseThrow().node().ledger()));
         forgetful.removeAll(seated());
-        bereft.removeAll(seated());
         mayNeedARescue = false;
         keeper = anyOf(seated().stream().filter(node -> node.id() < founders).toList());
         story.tell("all serve");

@@ -38,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,7 +47,7 @@ final class Federation implements AutoCloseable {
     private static final long FOUNDED_MILLIS = 1_800_000_000_000L;
     private static final long LOOK_MICROS = Micros.ofMillis(100);
     private static final long MEMBER = 0;
-    private static final long PAYEE = 1;
+    static final long PAYEE = 1;
     private static final long FIRST_OPERATOR = 2;
     static final Query<?> OWN_ACCOUNT = new Query.OfAccount(MEMBER);
     private static final int LOOKS_PER_ACTION = 4;
@@ -74,13 +75,20 @@ final class Federation implements AutoCloseable {
     }
 
     Federation(int founders, int version, SplittableRandom random, Consumer<String> listener) throws IOException {
+        this(founders, version, random, listener, UnaryOperator.identity());
+    }
+
+    /** @param payee gives that account the record that it is founded with */
+    Federation(
+            int founders, int version, SplittableRandom random, Consumer<String> listener, UnaryOperator<Account> payee)
+            throws IOException {
         this.random = random;
         story = new Story(actor::nowMicros, listener);
         monitor = new HistoryMonitor(2 * (founders + 1) / 3 + 1, story);
         settings = Map.of("snapshot-blocks", String.valueOf(1 << random.nextInt(3, 8)));
         try (Founding founding = Founding.inStore(foundingState, FOUNDED_MILLIS)) {
             founding.addAccount(Account.member(keyOf(MEMBER).publicKey(), 1, 1_000_000));
-            founding.addAccount(Account.member(keyOf(PAYEE).publicKey(), 1, 0));
+            founding.addAccount(payee.apply(Account.member(keyOf(PAYEE).publicKey(), 1, 0)));
             founding.addSpace("general", true);
             var roster = new Roster(
                     0,
@@ -213,7 +221,7 @@ final class Federation implements AutoCloseable {
     }
 
     /** Tries a node each second. A client that hears of a rescue must sign again, since that has made its action expire. */
-    private Optional<Receipt> perform(long account, Operation operation, int seconds) {
+    Optional<Receipt> perform(long account, Operation operation, int seconds) {
         var signed = new LinkedHashMap<HistoryId, Action>();
         Supplier<Optional<Receipt>> receipt = () -> serving().stream()
                 .flatMap(running -> signed.values().stream()

@@ -28,10 +28,6 @@ final class Mishaps {
         boolean isForgetting() {
             return compareTo(DATA_DELETED) >= 0;
         }
-
-        boolean takesTheLedger() {
-            return this != NOTHING && this != LOG_DELETED && this != LOG_DAMAGED;
-        }
     }
 
     private record Backups(Volume.Backup machine, Volume.Backup data, Volume.Backup ledger) {}

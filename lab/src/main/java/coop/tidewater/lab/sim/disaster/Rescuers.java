@@ -28,14 +28,11 @@ final class Rescuers {
     private static final int MAX_CHANGES_IN_A_STEP = 60;
     private static final Pattern PLAN = Pattern.compile("restart at block (\\d+),.* of the nodes \\[(.*?)]");
     private static final Pattern AWAITED = Pattern.compile("the nodes \\[(.*?)] have not offered");
-    private static final Pattern COPYING = Pattern.compile(
-            "Copy data/ledger from (?:the node that made the plan|one of the nodes \\[(.+?)]) to (\\d+) more");
     private static final Pattern LAST_RESORT = Pattern.compile("Only if .* put (\\S+) aside");
 
     private final Federation federation;
     private final RandomGenerator random;
     private final List<Computer> present;
-    private final Set<Computer> bereft;
     private final boolean isImpatient;
     private List<Computer> takingPart = List.of();
     private Path shared;
@@ -48,13 +45,9 @@ final class Rescuers {
 
     private record Plan(Hash hash, long height, List<Computer> takingPart, Set<Integer> absent) {}
 
-    /**
-     * @param present the others turn up only if there would be too few without them
-     * @param bereft those that have lost their ledgers
-     */
-    Rescuers(Federation federation, List<Computer> present, Set<Computer> bereft, RandomGenerator random) {
+    /** @param present the others turn up only if there would be too few without them */
+    Rescuers(Federation federation, List<Computer> present, RandomGenerator random) {
         this.federation = federation;
-        this.bereft = bereft;
         this.present = new ArrayList<>(present);
         this.random = random;
         isImpatient = random.nextBoolean();
@@ -92,17 +85,9 @@ final class Rescuers {
     }
 
     private void heed(String advice) throws IOException {
-        Matcher copying = COPYING.matcher(advice);
-        if (copying.find()) {
-            Computer planner = present.getFirst();
-            List<Integer> current = copying.group(1) == null ? List.of() : numbersIn(copying.group(1));
-            for (Computer other : takingPart.stream()
-                    .filter(computer -> !current.contains(computer.id()))
-                    .sorted(Comparator.comparing(computer -> !bereft.contains(computer)))
-                    .limit(Long.parseLong(copying.group(2)))
-                    .toList()) {
-                other.volume().restore(other.ledgerFolder(), planner.volume().backUp(planner.ledgerFolder()));
-            }
+        if (advice.contains("'rescue lend'")) {
+            federation.story().count("ledgers_lent", "node " + present.getFirst());
+            run(present.getFirst(), Rescue::lend);
             return;
         }
         boolean awaitsADisk = present.size() < federation.computers().size();

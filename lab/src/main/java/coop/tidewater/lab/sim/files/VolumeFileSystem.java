@@ -12,10 +12,14 @@ import java.util.List;
 import java.util.Set;
 
 final class VolumeFileSystem extends FileSystem {
-    private final VolumeProvider provider;
+    private final Volume volume;
 
     VolumeFileSystem(Volume volume) {
-        provider = new VolumeProvider(volume);
+        this.volume = volume;
+    }
+
+    Volume volume() {
+        return volume;
     }
 
     @Override
@@ -29,7 +33,7 @@ final class VolumeFileSystem extends FileSystem {
 
     @Override
     public FileSystemProvider provider() {
-        return provider;
+        return VolumeProvider.OF_ALL;
     }
 
     @Override

@@ -35,10 +35,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls on a {@link Volume}'s files. They have no times, modes or links, and all belong to root. */
 final class VolumeProvider extends FileSystemProvider {
-    private final Volume volume;
+    /** One for all, or a copy from one volume to another would go by its bytes, and a database has none. */
+    static final VolumeProvider OF_ALL = new VolumeProvider();
 
-    VolumeProvider(Volume volume) {
-        this.volume = volume;
+    private VolumeProvider() {}
+
+    private static Volume volumeOf(Path path) {
+        return ((VolumeFileSystem) path.getFileSystem()).volume();
     }
 
     private record Attributes(
@@ -63,20 +66,24 @@ final class VolumeProvider extends FileSystemProvider {
     @Override
     public FileChannel newFileChannel(Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
             throws IOException {
-        if (options.contains(CREATE_NEW) || (options.contains(CREATE) && volume.find(path) == null)) {
+        if (options.contains(CREATE_NEW)
+                || (options.contains(CREATE) && volumeOf(path).find(path) == null)) {
             create(path, new Inode.Bytes());
         }
         var channel = new VolumeChannel(
-                volume, volume.get(path), options.contains(APPEND), options.contains(SYNC) || options.contains(DSYNC));
+                volumeOf(path),
+                volumeOf(path).get(path),
+                options.contains(APPEND),
+                options.contains(SYNC) || options.contains(DSYNC));
         return options.contains(TRUNCATE_EXISTING) ? channel.truncate(0) : channel;
     }
 
     private void create(Path path, Inode inode) throws IOException {
-        if (volume.find(path) != null) {
+        if (volumeOf(path).find(path) != null) {
             throw new FileAlreadyExistsException(path.toString());
         }
-        Inode.Folder parent = volume.parentOf(path);
-        volume.beforeGrowing();
+        Inode.Folder parent = volumeOf(path).parentOf(path);
+        volumeOf(path).beforeGrowing();
         parent.change(entries -> entries.put(Volume.nameOf(path), inode));
     }
 
@@ -87,14 +94,14 @@ final class VolumeProvider extends FileSystemProvider {
 
     @Override
     public void copy(Path source, Path target, CopyOption... options) throws IOException {
-        create(target, volume.get(source).copy());
+        create(target, volumeOf(source).get(source).copy());
     }
 
     @Override
     public void delete(Path path) throws IOException {
-        requireNoEntries(path, volume.get(path));
-        volume.beforeChange();
-        volume.parentOf(path).change(entries -> entries.remove(Volume.nameOf(path)));
+        requireNoEntries(path, volumeOf(path).get(path));
+        volumeOf(path).beforeChange();
+        volumeOf(path).parentOf(path).change(entries -> entries.remove(Volume.nameOf(path)));
     }
 
     private static void requireNoEntries(Path path, @Nullable Inode inode) throws IOException {
@@ -105,14 +112,14 @@ final class VolumeProvider extends FileSystemProvider {
 
     @Override
     public void move(Path source, Path target, CopyOption... options) throws IOException {
-        Inode moved = volume.get(source);
-        if (options.length == 0 && volume.find(target) != null) {
+        Inode moved = volumeOf(source).get(source);
+        if (options.length == 0 && volumeOf(target).find(target) != null) {
             throw new FileAlreadyExistsException(target.toString());
         }
-        requireNoEntries(target, volume.find(target));
-        Inode.Folder from = volume.parentOf(source);
-        Inode.Folder to = volume.parentOf(target);
-        volume.beforeChange();
+        requireNoEntries(target, volumeOf(target).find(target));
+        Inode.Folder from = volumeOf(source).parentOf(source);
+        Inode.Folder to = volumeOf(target).parentOf(target);
+        volumeOf(source).beforeChange();
         to.change(entries -> {
             if (from.equals(to)) {
                 entries.remove(Volume.nameOf(source));
@@ -128,7 +135,7 @@ final class VolumeProvider extends FileSystemProvider {
     public DirectoryStream<Path> newDirectoryStream(Path folder, DirectoryStream.Filter<? super Path> filter)
             throws IOException {
         var paths = new ArrayList<Path>();
-        for (String name : volume.folder(folder).entries().keySet()) {
+        for (String name : volumeOf(folder).folder(folder).entries().keySet()) {
             if (filter.accept(folder.resolve(name))) {
                 paths.add(folder.resolve(name));
             }
@@ -146,7 +153,7 @@ final class VolumeProvider extends FileSystemProvider {
 
     @Override
     public void checkAccess(Path path, AccessMode... modes) throws IOException {
-        volume.get(path);
+        volumeOf(path).get(path);
     }
 
     @Override
@@ -159,7 +166,7 @@ final class VolumeProvider extends FileSystemProvider {
 
             @Override
             public BasicFileAttributes readAttributes() throws IOException {
-                return Attributes.of(volume.get(path));
+                return Attributes.of(volumeOf(path).get(path));
             }
 
             @Override
@@ -179,7 +186,7 @@ final class VolumeProvider extends FileSystemProvider {
     @Override
     public <A extends BasicFileAttributes> A readAttributes(Path path, Class<A> type, LinkOption... options)
             throws IOException {
-        return type.cast(Attributes.of(volume.get(path)));
+        return type.cast(Attributes.of(volumeOf(path).get(path)));
     }
 
     @Override
@@ -189,7 +196,7 @@ final class VolumeProvider extends FileSystemProvider {
 
     @Override
     public boolean isSameFile(Path path, Path other) throws IOException {
-        return volume.get(path).equals(volume.get(other));
+        return volumeOf(path).get(path).equals(volumeOf(other).get(other));
     }
 
     @Override
