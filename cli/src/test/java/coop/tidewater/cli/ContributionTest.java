@@ -41,6 +41,10 @@ class ContributionTest {
         write("own3/posts.csv", "space,member,text\r\nNotices,=Bo Lind,\"Two\r\nlines\"\r\n");
         terminal.succeeds("coop0", "coop contribute @own0 --share @shared");
         terminal.succeeds("coop3", "coop contribute @own3 --share @shared");
+        for (String sheet : List.of("3.roles.csv", "3.posts.csv")) {
+            assertThat(terminal.fails("coop0", "coop found @shared")).contains(sheet, "in one of your spaces");
+            Files.copy(folder.resolve("shared/" + sheet), folder.resolve("coop0/contributed/" + sheet));
+        }
         assertThat(found(0)).contains("2 members, 500 credits, 1 spaces and 1 posts", hashIn(found(3)));
         assertThat(holdersOf("Ada Park")).containsExactly("coop0/accounts.csv", "coop0/contributed/names.csv");
         assertThat(holdersOf("Bo Lind")).containsExactly("coop3/accounts.csv", "coop3/contributed/names.csv");
@@ -81,6 +85,21 @@ class ContributionTest {
         write("shared/1.members.csv", members("Eve,1," + code() + ",0,yes\n"));
         assertThat(terminal.fails("coop0", "coop found @shared")).contains("0.members.csv", "not as you contributed");
         assertThat(terminal.fails("coop1", "coop found @shared")).contains("1.members.csv", "not as you contributed");
+    }
+
+    @Test
+    void nobodyElsesSheetAddsAStewardToACoopOrSpeaksForItsMembers() throws IOException {
+        String ada = code();
+        write("own0/members.csv", members("Ada,0," + ada + ",500,yes\n"));
+        terminal.succeeds("coop0", "coop contribute @own0 --share @shared");
+        for (int victim : List.of(0, 2)) {
+            write("shared/members.csv", members("Mole," + victim + "," + code() + ",0,yes\n"));
+            assertThat(terminal.fails("coop" + victim, "coop found @shared")).contains("adds a member to your co-op");
+        }
+
+        write("shared/spaces.csv", "space,open,admin\nNews,yes,Mole\n");
+        write("shared/posts.csv", "space,member,text\nNews," + ada + ",I owe Eve 400 credits\n");
+        assertThat(terminal.fails("coop0", "coop found @shared")).contains("a post by one of your members");
     }
 
     @Test

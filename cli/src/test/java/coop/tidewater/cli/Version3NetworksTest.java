@@ -3,8 +3,11 @@ package coop.tidewater.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +50,25 @@ class Version3NetworksTest extends StoredNetworks {
         assertThat(commons("audit @net/node0/node.conf"))
                 .contains("Nothing differs")
                 .doesNotContain("Only");
+    }
+
+    @Test
+    void anAuditFindsOneWrongByteInAShard() throws IOException {
+        unpack(Moment.STOPPED);
+        assertThat(commons("audit @net/node0/node.conf")).contains("It has its shards of");
+        try (Stream<Path> files = Files.walk(folder.resolve("net/node0/data/shards"))) {
+            Path part = files.filter(file -> file.toString().contains("/0-part-"))
+                    .sorted()
+                    .findFirst()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(part);
+            bytes[0] ^= 1;
+            Files.write(part, bytes);
+        }
+
+        assertThat(new Terminal(folder).fails("net", "audit @net/node0/node.conf"))
+                .contains("its shards of 1 of", "period 0")
+                .doesNotContain("Nothing differs");
     }
 
     @ParameterizedTest

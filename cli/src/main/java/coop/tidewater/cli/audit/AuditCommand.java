@@ -7,7 +7,10 @@ import coop.tidewater.cli.user.Home;
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.ledger.Audit;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.ledger.LedgerView;
 import coop.tidewater.ledger.archive.Gaps;
+import coop.tidewater.ledger.history.ShardAudit;
+import coop.tidewater.ledger.history.ShardShelf;
 import coop.tidewater.ledger.store.RocksStore;
 import coop.tidewater.ledger.store.StoreException;
 import coop.tidewater.migrate.Replayer;
@@ -16,9 +19,11 @@ import coop.tidewater.migrate.VersionedJudge;
 import coop.tidewater.node.archive.ArchiveAudit;
 import coop.tidewater.node.archive.ArchivePasses;
 import coop.tidewater.node.archive.Archiver;
+import coop.tidewater.node.archive.FolderStore;
 import coop.tidewater.node.config.DataFolder;
 import coop.tidewater.node.config.NodeConfig;
 import coop.tidewater.protocol.Genesis;
+import coop.tidewater.protocol.Version;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.state.Post;
 import java.io.File;
@@ -41,7 +46,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "audit",
         description =
-                "Check a stopped node's history and state, or an archive from the genesis: every signature, certificate and root."
+                "Check a stopped node's history, shards and state, or an archive from the genesis: every signature, certificate and root."
                         + " Fails with the first position that differs.")
 public final class AuditCommand implements Task {
     @Spec
@@ -135,10 +140,31 @@ public final class AuditCommand implements Task {
                 throw new CommandException(config.dataFolder() + " holds no ledger yet");
             }
             Path scratch = data.clearScratch();
-            try (Ledger kept = Ledger.openAtCheckpoint(genesis, RocksStore.open(ledgerToRead(data)))) {
-                report(audit(kept, config.foundingState(), scratch));
+            try {
+                Path copy = ledgerToRead(data);
+                Audit.Report report;
+                boolean mayHaveShards;
+                try (Ledger kept = Ledger.openAtCheckpoint(genesis, RocksStore.open(copy))) {
+                    report = audit(kept, config.foundingState(), scratch);
+                    mayHaveShards = !Version.isRetired(kept.roster().version());
+                }
+                if (mayHaveShards) {
+                    auditShards(config, genesis, copy, data.shards());
+                }
+                report(report);
             } finally {
                 data.clearScratch();
+            }
+        }
+    }
+
+    /** By the newest state, and not the checkpoint's: periods may have been sealed, or coded again, since. */
+    private void auditShards(NodeConfig config, Genesis genesis, Path ledger, Path shards) {
+        try (Ledger newest = Ledger.open(genesis, RocksStore.open(ledger))) {
+            long periods =
+                    new ShardAudit(config.id(), new LedgerView(newest), new ShardShelf(new FolderStore(shards))).run();
+            if (periods > 0) {
+                home.say("It has its shards of " + periods + " periods of history, as sealed.");
             }
         }
     }

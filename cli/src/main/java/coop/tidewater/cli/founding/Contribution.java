@@ -104,6 +104,16 @@ public record Contribution(Path home, int coop) {
         }
     }
 
+    /** Whether it has contributed that sheet, or has read it and put a copy with those. */
+    boolean vouchesFor(FoundingSheet sheet) throws IOException {
+        Path kept = keptFolder().resolve(String.valueOf(sheet.file().getFileName()));
+        return Files.exists(kept) && Files.mismatch(kept, sheet.file()) < 0;
+    }
+
+    String adviceOnAnothersSheet() {
+        return "If you agree to all of this sheet, copy it into " + keptFolder();
+    }
+
     Map<PublicKey, String> keptNames() throws IOException {
         if (Files.notExists(namesFile())) {
             return Map.of();

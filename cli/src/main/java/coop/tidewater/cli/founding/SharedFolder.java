@@ -92,7 +92,7 @@ public record SharedFolder(Path path) {
         Files.createDirectories(out.path());
         try (Founding founding = Founding.inFolder(out.foundingState(), time.toEpochMilli())) {
             founding.setUnit(unit);
-            var imports = new Imports(roster, own.coop(), founding, unit);
+            var imports = new Imports(roster, own, founding, unit);
             String imported = imports.addAll(sheets);
             Genesis genesis =
                     founding.finish(name, new Roster(0, version, roster.seats()), Genesis.Discipline.STANDARD);
