@@ -111,17 +111,17 @@ class ScriptedDisasterTest {
      */
     @Test
     void blocksThatOnlyAStaleLogDecidesAreMadeAgain() throws IOException {
-        // With this seed a snapshot is taken every 128 blocks.
-        play(4, (federation, nodes) -> {
+        play(1, (federation, nodes) -> {
             Computer stale = nodes.get(3);
-            federation.passUntil(PATIENCE_MILLIS, () -> heightOf(stale) >= 370);
+            federation.passUntil(PATIENCE_MILLIS, () -> heightOf(stale) >= 110);
             stale.holdLedger(PATIENCE_MILLIS);
-            federation.passUntil(PATIENCE_MILLIS, () -> heightOf(nodes.getFirst()) >= 395);
+            federation.passUntil(PATIENCE_MILLIS, () -> heightOf(nodes.getFirst()) >= 136);
             long lastHeld = heightOf(stale);
             stale.stop(false);
-            Computer follower = joinOnceReleased(384, federation);
+            Computer follower = joinOnceReleased(128, federation);
             federation.pass(4_000);
             assertThat(ledgerOf(follower).blocks(lastHeld + 1, 1)).isEmpty();
+            assertThat(ledgerOf(follower).blocks(129, 1)).isNotEmpty();
 
             nodes.forEach(node -> node.stop(false));
             for (Computer other : nodes.subList(0, 3)) {
