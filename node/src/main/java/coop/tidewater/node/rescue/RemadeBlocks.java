@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -113,7 +114,7 @@ record RemadeBlocks(StoppedNode node, RescueFolder folder) {
                         .put(id, share.signature)));
         var signed = new ArrayList<CertifiedHeader>();
         for (BlockHeader last = ledger.engine().applied(); byPrevious.containsKey(node.hashOf(last)); ) {
-            last = byPrevious.get(node.hashOf(last));
+            last = Objects.requireNonNull(byPrevious.get(node.hashOf(last)));
             Optional<CertifiedHeader> next = Shares.of(
                             last, signersOf(last, remains.lineage()), shares.getOrDefault(node.hashOf(last), Map.of()))
                     .certified();
