@@ -86,6 +86,7 @@ class JsonOptionTest {
             "prune",
             "rescue endorse",
             "rescue finish",
+            "rescue lend",
             "rescue lock",
             "rescue offer",
             "rescue plan",
