@@ -9,6 +9,8 @@
 **Fix, in every version.** A row reads claims only up to the latest month. And a batch that its run's name refuses is not judged at all: only the due motions that judging
 would write down are written. Neither changes an outcome.
 
+We first thought the former enough. But on an overloaded host the other member still waited 19 s with it alone. With both the script passed, in one run, in a network of version 4, since version 5 refuses its set-up.
+
 **Fix, as the mend `UNCHARGED_READS`.**
 
 - A row without a reference counts a touch if its recipient is a creditor and its payer has a tree, since only then does it read anything. To find that out takes a read of each recipient, so the first ration, by bytes, counts 64 rows as one touch.

@@ -31,13 +31,17 @@ Bytes allocated by the ration for each byte of an action, if every account that 
 | Settle held credits | 5,617 | 22 |
 | A vote, a payment, a departure, a change of a claim or a rent | 2,100 to 2,330 | 14 to 36 |
 
-A batch takes 266, since each of its rows of five bytes has nine touches. But batches are first rationed by their bytes, so that is paid for 48,000 rows a round at most. What stays in memory is one claim for each action.
-Our first form took 593 for a schedule, all of it in nested streams.
+A batch took 266, since each of its rows of five bytes has nine touches. But batches are first rationed by their bytes, so that is paid for 48,000 rows a round at most. What stays in memory is one claim for each action.
+Since rows and rolls are kept packed, a batch takes up to 399 and a roll 43. Our first form took 593 for a schedule, all of it in nested streams.
 
 **The waiting was not mended by that alone.** A cancellation still counted 770 touches, so 31 a second got in. The rest took no position, counted against no quota, and were sent up to eight times.
 With the mend `UNCHARGED_READS` it counts no more than its payers' trees have pages, and the rule looks only at the batches that are stored. A member with a tree of hundreds of pages can still have
 its cancellations carried for nothing, which is [k-83](bug-k-83-actions-carried-for-nothing.md). To refuse them at the client API would have taken away the receipt that says *no such schedule*.
 
 **Tests.** `TouchCostsTest` has the table, for every kind, and 25 kinds failed with the lists built. It also compares counts and keys with `ListedTouches`, which is the former code.
+
+**Reruns, on a host that withheld half of its processor.** The members' script passed four times of four, and so did the Byzantine seat's. But the latter shows little: on that host the unmended release survived it twice too,
+probably because the events went stale. So no network that the old release had halted was started with this one. The script of the 120,000 cancellations **still failed** in both of its runs, before and after the mend,
+with waits of over 10 s. Its control was not run there, so we do not know how much of that was the host.
 
 **What is left.** Counting reads the record of each account that an action names, and a record may have 40 kB. The co-ops' budgets bound how many such records there are.

@@ -31,7 +31,9 @@ It needs none. Their hashes lead to a block that is certified, which proves them
 `sign` signs all that are so proved, and `finish` takes them in before anything else. They are in files of their own, so plans and locks keep their format.
 
 **Tests.** `ScriptedDisasterTest.blocksThatOnlyAStaleLogDecidesAreMadeAgain` is the case of 77001294, `aLentLedgerTakesNothingFromThoseThatSurvived` that of 13000378, and `norIfItCannotBeReplayed` takes the snapshot.
-`RescuePlansTest` lends on real disks.
+`RescuePlansTest` lends on real disks. The first fails without the blocks that are made again. No fresh seeds were run.
+
+Its script took three tries. A seat whose ledger is held for 60 rounds turns to a snapshot, and its log then has a gap. And the follower fetches all that is not released, so the log must reach a height at which lines are cut.
 
 **Cost.** `offer` now runs the rounds that the log decides. A merge holds two states in memory.
 

@@ -11,6 +11,6 @@ It goes by the newest state. The rest of the audit stops at the last checkpoint,
 
 **Cost.** The state is loaded a second time, and all shards are read.
 
-**Test.** `Version3NetworksTest.anAuditFindsOneWrongByteInAShard`.
+**Test.** `Version3NetworksTest.anAuditFindsOneWrongByteInAShard`. The tester's script could not be run again: its network sealed no history in time on an overloaded host.
 
 **What is left.** The whole stripes that a node with `history = all` keeps beside its shards are not checked. They are a copy for speed, and are verified at each read.

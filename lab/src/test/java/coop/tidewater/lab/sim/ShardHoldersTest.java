@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +31,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a seat says of its shards, to the ledger and to its operator, is what its disk has. */
 class ShardHoldersTest {
@@ -204,6 +206,37 @@ class ShardHoldersTest {
         assertThat(disk.get(part).orElseThrow())
                 .as("its own shard of the lost stripe")
                 .isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedToFail(value = "v5-n-48: the repair writes over it", withExceptions = AssertionError.class)
+    void aPartThatComesBackBetweenARepairsLastReadAndItsWriteKeepsTheShardOfALostStripe() {
+        ShardedNetwork network = withAPartOfSeveralStripes();
+        long period = network.periods().withPage(0).orElseThrow();
+        ShardDisk disk = network.peers.get(0).shards;
+        String part = "0/" + period + "-part-" + postsIn(disk, period).nameOf(0);
+        byte[] before = disk.get(part).orElseThrow();
+        network.peers.tailMap(1).values().forEach(peer -> {
+            byte[] bytes = peer.shards.get(part).orElseThrow();
+            bytes[0] ^= 1;
+            peer.shards.put(part, bytes);
+        });
+        var cameBack = new AtomicBoolean();
+        disk.whenMissed(name -> {
+            boolean isAboutToWrite = name.equals(part)
+                    && StackWalker.getInstance()
+                            .walk(calls ->
+                                    calls.anyMatch(call -> call.getMethodName().equals("store")));
+            if (isAboutToWrite && !cameBack.getAndSet(true)) {
+                disk.put(part, before);
+            }
+        });
+
+        disk.delete(part);
+        network.run(120_000);
+
+        assertThat(cameBack).isTrue();
+        assertThat(disk.get(part).orElseThrow()).isEqualTo(before);
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -19,6 +20,7 @@ public final class ShardDisk implements ListableStore {
     private long capacityBytes = Long.MAX_VALUE;
     private boolean hasRotted;
     private Predicate<String> isUnreadable = _ -> false;
+    private Consumer<String> whenMissed = _ -> {};
 
     public ShardDisk copy() {
         var copy = new ShardDisk();
@@ -50,6 +52,11 @@ public final class ShardDisk implements ListableStore {
     /** Reading such files gives an error, though they are sound. */
     public void setUnreadable(Predicate<String> names) {
         isUnreadable = names;
+    }
+
+    /** It is told the name of each file that a read has not found, just afterwards. */
+    public void whenMissed(Consumer<String> listener) {
+        whenMissed = listener;
     }
 
     /** About every third file has a bit flipped, is cut short or is gone. */
@@ -105,6 +112,10 @@ public final class ShardDisk implements ListableStore {
         if (isUnreadable.test(name) && files.size(name).isPresent()) {
             throw new UnreadableException("cannot read " + name, new IOException("Input/output error"));
         }
-        return files.range(name, offset, length);
+        Optional<byte[]> read = files.range(name, offset, length);
+        if (read.isEmpty()) {
+            whenMissed.accept(name);
+        }
+        return read;
     }
 }
