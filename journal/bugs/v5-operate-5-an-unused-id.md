@@ -9,4 +9,4 @@
 **Fix.** The command asks whether the co-op has an account. Under the mend `BUDGET_OF_AN_UNUSED_ID`, seating a co-op that has none gives it the base budget. Leaving blank records
 unscaled would not have mended those that version 4 has scaled.
 
-**Test.** `MendsTest.aCoopThatJoinsUnderAnUnusedIdHasTheBaseBudget`. The command's words were checked by the script that found it.
+**Test.** `MendsTest.aCoopThatJoinsUnderAnUnusedIdHasTheBaseBudget`. The command's words have no test.

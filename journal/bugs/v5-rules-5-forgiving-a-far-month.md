@@ -12,4 +12,6 @@ were then claims, and outlived the mandate. With a month a century ahead there w
 **Fix,** under the mend `FAR_FORGIVENESS`. Both get *not due*. A part can still be forgiven, and all of it once the mandate has ended. When a mandate ends, the claims of coming months
 of which nothing is paid end with it, which undoes what version 4 has written. If it was cancelled under version 4 already, the landlord must forgive them.
 
-**Tests.** `MendsTest.aFarMonthIsNotSettledOutOfItsTurn`, and the two after it.
+**A mistake in that fix.** It first dropped them for an accepted rent too, which stays owed without its mandate. A model that read the change saw that.
+
+**Tests.** `MendsTest.aFarMonthIsNotSettledOutOfItsTurn`, and the three after it.

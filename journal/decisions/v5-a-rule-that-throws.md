@@ -41,6 +41,7 @@ with "searched", so neither would do.
 
 ## What still halts
 
-A throw outside any one action: in rationing a round, in encoding the records of a wave, or in closing the block. The rescue is the way out of those.
+A throw outside any one action: in rationing a round, in writing down [past motions](../bugs/v5-rules-2-an-outage-moved-a-past-recovery.md) after a stall, in encoding the records of a wave,
+or in closing the block. The rescue is the way out of those.
 
 The tests are `ThrowingRulesTest`. Its planted throw is a founded record that names a ward which does not exist, and under version 4 it halts the ledger.

@@ -28,4 +28,7 @@ account, which the upgrade must not do. So each is repaired when a rule next tou
 version 4. `NEWEST` founds in 5, and half of its upgrades go from 4 to 5, by dice of their own. A disaster draws its versions up to a given newest one, and the
 seeds that tests name give 4.
 
+**On real nodes.** Four nodes that version 4's release had left halted went on under this one, and reached version 5. A model that tested the change took four of version 4's nodes there one by one, under load and with kills:
+819 receipts, and two audits of 3,255 blocks without a difference. Two runs of the outside trial `from-older` timed out in their set-up on an overloaded machine, and show nothing.
+
 **A wrong guess.** The manual's trial upgrades to "a later release", which is this one with its number raised. Its commands named version 5, and had to name 6.

@@ -13,9 +13,11 @@ import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
 import coop.tidewater.protocol.action.Verdict;
+import coop.tidewater.protocol.claim.Claim;
 import coop.tidewater.protocol.claim.ClaimKey;
 import coop.tidewater.protocol.claim.Rent;
 import coop.tidewater.protocol.claim.RentChange;
+import coop.tidewater.protocol.claim.RentOffer;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.proof.Query;
@@ -163,6 +165,19 @@ class MendsTest extends BugsOfVersion4 {
         cancel("Rent");
 
         assertThat(monthsOwed()).containsExactly(JANUARY);
+    }
+
+    @Test
+    void unlessTheTenantHasAcceptedTheRentSince() {
+        beginIn(Version.FOURTH);
+        forgiveAFarMonth();
+        assertThat(agree(TENANT, LANDLORD, new RentOffer("Rent", 50, day("12-31") + 32, Claim.LAST_DAY)))
+                .isEqualTo(DONE);
+        upgrade();
+
+        cancel("Rent");
+
+        assertThat(monthsOwed()).hasSize(12);
     }
 
     @Test

@@ -194,7 +194,7 @@ final class RentModel {
             }
             daily = new long[DAYS];
         }
-        if (isInVersion5) {
+        if (isInVersion5 && !isStated) {
             fixed.tailMap(latest(), false).values().removeIf(month -> month.left() == month.amount);
         }
         permitted = 0;

@@ -162,7 +162,7 @@ public record RentBook(
             if (!goesOn(old, changed)) {
                 Optional<Mandate.Monthly> next = changed.monthly(old.name(), old.recipient());
                 repair(tenant, old.recipient(), old.name(), Optional.of(old));
-                if (next.isEmpty() && mends.has(Mend.FAR_FORGIVENESS)) {
+                if (next.isEmpty() && mends.has(Mend.FAR_FORGIVENESS) && !isStated(tenant, old)) {
                     claims.dropUntouchedAhead(old.recipient(), tenant, old.name());
                 }
                 put(tenant, old.recipient(), after(tenant, before, old, changed), next);
@@ -175,6 +175,12 @@ public record RentBook(
                 .forEach(granted -> recorded(tenant, ClaimKey.of(granted.recipient(), granted.name(), 0))
                         .ifPresent(rent ->
                                 put(tenant, granted.recipient(), resumed(rent, granted), Optional.of(granted))));
+    }
+
+    private boolean isStated(long tenant, Mandate.Monthly mandate) {
+        return recorded(tenant, ClaimKey.of(mandate.recipient(), mandate.name(), 0))
+                .filter(Rent::isStated)
+                .isPresent();
     }
 
     /** The rent of a mandate that is held, confirmed, replaced or ended. */
