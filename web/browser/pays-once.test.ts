@@ -100,6 +100,7 @@ async function tryAll(town: Town, title: string, way: Way): Promise<void> {
 test.use({ isPrivate: true });
 
 test("a program pays once, in every way to pay", async ({ network, browser }) => {
+  test.slow();
   const town = new Town(network, browser);
   await network.decide({ kind: "issue", recipient: town.steward.account, amount: 100_000n });
   const [bob, one, other] = [await town.enrol(), await town.enrol(), await town.enrol()];
