@@ -237,6 +237,23 @@ class PortStoreTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "v5-what-is-left-at-the-port: a run that finds its next number used signs with the one after",
+            withExceptions = AssertionError.class)
+    void aRunThatIsResumedFromASnapshotOfItsMemoryPaysNoKeyAgain() throws IOException, InterruptedException {
+        try (Till till = open(folder)) {
+            long number = numberOf(till.pay("first", body(1)));
+            // What the run went on to do after the snapshot.
+            var later = new Member(client.verifier().network(), account, key, number + 1, client.clock());
+            client.submit(later.sign(new Operation.Transfer(BOB, 2))).join();
+
+            JsonNode repeat = till.caller.insist("/v1/operations", "second", body(2));
+
+            assertThat(statusOf(repeat)).isNotEqualTo(200);
+        }
+    }
+
     /** Gives a copy of the running mirror's file from just before. */
     private byte[] refusedInAStall(Optional<StringBuilder> run, boolean outlivesIt)
             throws IOException, InterruptedException {
