@@ -29,6 +29,14 @@ Looking for the same mistake showed three more ways to an heir who is none:
 
 An heir is a member whose account is not locked, and who keeps a key that somebody holds. That is read again after the grants are final. One heir is enough, since the others can ask it.
 
+## What its trial found
+
+A model that had not written this showed a fourth heir who is none: a member whose account is closed. It keeps its roles, but could post nothing, so it answered no request. A card does not show
+that an account is closed, so no leaver could tell. Version 5 therefore lets a closed account post key notes (`KEY_NOTES_OF_A_CLOSED_ACCOUNT`), which also lets it hand over before it leaves. A frozen
+account, which a card does show, is no heir. Nobody has tried these two changes since, and the second has no test.
+
+It also saw that `key add --sign-only` hands nothing over, and that nothing but a real `space leave` gives the members their grants, so that a leaving with `--sign-only` mostly needs `--leave-behind`.
+
 ## Tests
 
 `KeysThatHaveLeftTest.nobodyLeavesWhileTheOnlyOtherReaderIsBeingRecovered` is the first case, with one vote and with two. `HandingOverTest.nobodyLeavesFromADeviceThatLacksWhatAnotherOfTheirsOpens`

@@ -220,7 +220,9 @@ export class ClosedSpace {
     );
     given.requireAllGiven();
     if ([...opened.keys()].some((epoch) => keepers.get(epoch) === 0))
-      throw new Error("some posts have no heir yet: all others who may read them are locked, or wait for a new key");
+      throw new Error(
+        "some posts have no heir yet: all others who may read them are locked or frozen, or wait for a new key",
+      );
     if (elsewhere.some((epoch) => awaited.has(epoch) && !opened.has(epoch)))
       throw new Error("some posts open only on another device of this account, which must hand them over first");
   }

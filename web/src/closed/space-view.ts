@@ -63,10 +63,10 @@ export class SpaceView {
     });
   }
 
-  /** A member's keys that somebody holds, and that no vote puts in doubt. */
+  /** A member's keys that somebody holds, that may post, and that no vote puts in doubt. */
   async heirsIn(account: bigint): Promise<Holder[]> {
     const { value, time } = await this.client.read(queries.card(account), this.trying);
-    const access = value && accessOf(value, time);
+    const access = value && !value.frozen && accessOf(value, time);
     return access && !isLocked(access) && !awaitsKey(access) ? this.membersAmong([account]) : [];
   }
 

@@ -161,8 +161,9 @@ class KeysThatHaveLeftTest {
         assertThat(network.succeeds("space read 2 --as next")).contains("together");
     }
 
-    @Test
-    void oneMemberWhoCanKeepThePostsIsEnough() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneMemberWhoCanKeepThePostsIsEnough(boolean closesHerAccount) throws IOException {
         network.succeeds("space create Yard --closed --as bob");
         admit("alice", "bob");
         admit("carol", "bob");
@@ -170,6 +171,10 @@ class KeysThatHaveLeftTest {
         network.succeeds("access guardians bob carol --delay 86400 --as alice");
         putAway("alice");
         recover();
+        if (closesHerAccount) {
+            network.succeeds("member close --as carol");
+            network.succeeds("member close --now --as carol");
+        }
 
         network.succeeds("space leave 2 --as bob");
 

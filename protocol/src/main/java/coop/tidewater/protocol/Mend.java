@@ -33,7 +33,10 @@ public enum Mend {
     BUDGET_OF_AN_UNUSED_ID(Version.FIFTH),
 
     /** v5-n-5: a member's one sum for several months could not say what was owed before it, so two devices both paid it. */
-    SUM_FOR_SEVERAL_MONTHS(Version.FIFTH);
+    SUM_FOR_SEVERAL_MONTHS(Version.FIFTH),
+
+    /** v5-review-1: a closed account stayed in its closed spaces, but could pass none of their secrets on. */
+    KEY_NOTES_OF_A_CLOSED_ACCOUNT(Version.FIFTH);
 
     private final int since;
 

@@ -250,7 +250,7 @@ public final class ClosedSpace {
         given.requireAllGiven();
         if (opened.stream().anyMatch(epoch -> keepers.getOrDefault(epoch, KEEPERS) == 0)) {
             throw new ClosedSpaceException(
-                    "some posts have no heir yet: all others who may read them are locked, or wait for a new key");
+                    "some posts have no heir yet: all others who may read them are locked or frozen, or wait for a new key");
         }
         if (awaited.stream().anyMatch(epoch -> elsewhere.contains(epoch) && !opened.contains(epoch))) {
             throw new ClosedSpaceException(

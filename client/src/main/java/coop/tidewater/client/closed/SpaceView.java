@@ -72,10 +72,11 @@ record SpaceView(LedgerClient client, long number) {
                                 .map(key -> new Holder(account, key))));
     }
 
-    /** A member's keys that somebody holds, and that no vote puts in doubt. */
+    /** A member's keys that somebody holds, that may post, and that no vote puts in doubt. */
     List<Holder> heirsIn(long account) {
         var found = client.read(new Query.OfCard(account)).join();
         boolean isSettled = found.value()
+                .filter(card -> !card.frozen())
                 .map(card -> card.accessAt(found.block().timeMillis()))
                 .filter(access -> !access.isLocked() && !access.awaitsKey())
                 .isPresent();

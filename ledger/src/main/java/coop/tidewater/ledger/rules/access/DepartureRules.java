@@ -7,6 +7,8 @@ import coop.tidewater.ledger.rules.payments.CreditRules;
 import coop.tidewater.ledger.rules.quotas.MemoryLimits;
 import coop.tidewater.ledger.rules.quotas.Meter;
 import coop.tidewater.ledger.rules.quotas.Prices;
+import coop.tidewater.protocol.Mend;
+import coop.tidewater.protocol.Mends;
 import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.access.Mandate;
 import coop.tidewater.protocol.access.Motion;
@@ -14,6 +16,7 @@ import coop.tidewater.protocol.action.ChangeRent;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.Fence;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.Seal;
 import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.action.Verdict;
@@ -49,11 +52,16 @@ public final class DepartureRules {
     }
 
     /** What a closed account needs to wind up its affairs, and to serve those who have named it until they name another. */
-    public static boolean windsUp(long signer, Operation operation) {
+    public static boolean windsUp(long signer, Operation operation, Mends mends) {
         return switch (operation) {
             case Operation.Vote(long account, Motion.Grant(Mandate.Monthly _)) -> account != signer;
             case Operation.ChangeClaim(long account, ClaimChange change) ->
                 account != signer || change.deed() != ClaimChange.Deed.BILL;
+            case Operation.Publish post ->
+                mends.has(Mend.KEY_NOTES_OF_A_CLOSED_ACCOUNT)
+                        && post.seal()
+                                .filter(seal -> seal.purpose() != Seal.Purpose.TEXT)
+                                .isPresent();
             case WriteRecords asked -> asked.puts().isEmpty();
             case Operation.Transfer _,
                     SealedTransfer _,
