@@ -3,12 +3,13 @@
 The journal is history, and an entry uses the names of its day. [docs/](../docs) says what is true now.
 
 - `decisions/` has one entry for each key decision, measurement or review: the problem, what was tried, the figures, and what
-  was guessed wrong. This page indexes them. A higher number is later, and entries without a number belong to version 4.
+  was guessed wrong. This page indexes them. A higher number is later, and entries without a number belong to the version in their names.
 - `bugs/` has one entry for each bug: how it showed, its cause, its fix and its test. It has [its own index](bugs/README.md).
 - `pictures/` has the plots, their figures and the program that draws them.
 
 The subjects:
 
+- [Version 5](#version-5)
 - [The order](#the-order)
 - [Gossip and its pace](#gossip-and-its-pace)
 - [Byzantine nodes](#byzantine-nodes)
@@ -29,6 +30,18 @@ The subjects:
 - [The simulator](#the-simulator)
 - [Reviews and checks of the promises](#reviews-and-checks-of-the-promises)
 - [The code, CI and the manual](#the-code-ci-and-the-manual)
+
+## Version 5
+
+- [The port signs a key only if it is proved new](decisions/v5-a-key-is-signed-only-if-it-is-new.md)
+- [A rule that throws refuses its action, and halts nothing](decisions/v5-a-rule-that-throws.md)
+- [CI on a host that withholds processor time](decisions/v5-ci-on-a-throttled-host.md)
+- [Version 5: named mends, and no frozen copy](decisions/v5-named-mends.md)
+- [One budget of memory](decisions/v5-one-budget-of-memory.md)
+- [One identity for a payment](decisions/v5-one-identity-for-a-payment.md)
+- [Three searches and a record, at 76a84ced6](decisions/v5-three-searches-and-a-record.md)
+- [What the fixes of version 5 cost](decisions/v5-what-the-fixes-cost.md)
+- [Where the known bugs stand](decisions/v5-where-the-known-bugs-stand.md)
 
 ## The order
 

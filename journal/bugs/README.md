@@ -3,6 +3,7 @@
 One entry for each bug, by subject. Those that are still open are in the [known issues](../../README.md#known-issues).
 An id such as `clients-3` names the search that found the bug. Searches of different versions reused some ids.
 
+- [Version 5](#version-5)
 - [The order, gossip and Byzantine nodes](#the-order-gossip-and-byzantine-nodes)
 - [The client API, floods and overload](#the-client-api-floods-and-overload)
 - [The ledger's rules: keys, officers and polls](#the-ledgers-rules-keys-officers-and-polls)
@@ -15,6 +16,74 @@ An id such as `clients-3` names the search that found the bug. Searches of diffe
 - [Operating a node](#operating-a-node)
 - [The libraries, the command, the page and the mirror](#the-libraries-the-command-the-page-and-the-mirror)
 - [Tests and tools](#tests-and-tools)
+
+## Version 5
+
+- [An archive lost given-up blocks, and ran out of memory on pay runs](v5-archives-after-a-rescue-and-under-pay-runs.md)
+- [The Java outbox paid twice if the reference spelt the debt differently](v5-clients-1-another-spelling-paid-twice.md)
+- [clients-10: Rows after a move](v5-clients-10-rows-after-a-move.md)
+- [A treasury's part was paid again after 1,000 later lines](v5-clients-12-a-part-after-a-thousand-lines.md)
+- [clients-2: Two names stopped a mirror](v5-clients-2-two-names-stopped-a-mirror.md)
+- [The TypeScript outbox paid a part of a treasury's debt twice](v5-clients-3-a-treasurys-part-in-typescript.md)
+- [Exit code 3 for a treasury's payment that was done](v5-clients-4-never-for-what-was-paid.md)
+- [A refused schedule kept payable wages from being sent](v5-clients-6-a-refused-schedule.md)
+- [`commons pay --reference rent` never ended in the second month](v5-clients-8-next-months-rent-hung.md)
+- [halts-2: the rescue died of the exception that had halted the network](v5-halts-2-a-rescue-died-of-the-same-exception.md)
+- [halts-3: A plain vote on held credits was done, and paid nothing](v5-halts-3-a-plain-vote-on-held-credits.md)
+- [halts-4: repeats of one paid batch made everybody wait](v5-halts-4-repeated-batches.md)
+- [liars-1, halts-1, liars-4: every touch was built before the ration was asked](v5-liars-1-touches-built-before-the-ration.md)
+- [An honest node passed on a liar's old answer](v5-liars-2-an-old-answer-was-relayed.md)
+- [liars-3: Short rows took fifteen times their bytes](v5-liars-3-short-rows.md)
+- [limits-1: A lagging node that lost its peers ran out of memory, again at each start](v5-limits-1-a-lagging-node-without-peers.md)
+- [limits-2: With no seat to spare, one lagging ledger made the network crawl](v5-limits-2-a-needed-node-crawled.md)
+- [limits-3: A slow disk during pay runs ran a node out of memory](v5-limits-3-a-slow-disk-in-pay-runs.md)
+- [A register lost a first name, and balances under `EUR`](v5-n-101-a-lost-first-name-and-unread-balances.md)
+- [n-102: Long account numbers in the mirror's tables](v5-n-102-long-numbers-in-the-tables.md)
+- [n-11: A fence made each payment read the payer's lists](v5-n-11-a-fence-made-each-payment-read-lists.md)
+- [Two stalled nodes a block apart passed for a running network](v5-n-17-two-stalled-nodes.md)
+- [n-3: A key that got 402 counted as new](v5-n-3-a-refused-key-counted-as-new.md)
+- [n-45, n-46: a rescue left history on no node](v5-n-45-a-rescue-merges-ledgers.md)
+- [n-47: an erasure from a lost period can destroy the shard that a backup needs](v5-n-47-an-erasure-spoils-a-backup.md)
+- [n-48: a part that came back during a repair lost its other shards](v5-n-48-a-part-that-came-back.md)
+- [n-49: a removal's check of history left the last 64 blocks out](v5-n-49-a-removal-counts-every-period.md)
+- [Two devices both paid one sum for several months, or a part of another's invoice](v5-n-5-sums-that-named-nothing.md)
+- [n-60: Up to 80 threads for reads of old history never ended](v5-n-60-threads-for-old-history.md)
+- [Made-up grants, signing without sending, and a payment during a rotation](v5-n-64-to-66-heirs-of-closed-posts.md)
+- [n-95 to n-98: work that no quota counts](v5-n-95-work-that-no-quota-counts.md)
+- [operate-3: the founders' folder could plant a steward in another co-op](v5-operate-3-a-planted-steward.md)
+- [operate-4: `audit` passed a node whose every shard was zeros](v5-operate-4-an-audit-passed-zeroed-shards.md)
+- [operate-5: An unused id was called an existing co-op](v5-operate-5-an-unused-id.md)
+- [`doctor` counted the one node that takes calls as spare](v5-operate-7-doctor-counted-a-needed-node-as-spare.md)
+- [outside-1: A backup of port.db paid keys again](v5-outside-1-a-torn-copy-of-the-store.md)
+- [A package's upgrade dropped the heap's setting](v5-outside-10-an-upgrade-dropped-the-heap.md)
+- [A release lacked encodings](v5-outside-11-a-release-lacked-encodings.md)
+- [Rows that a sheet marks as held, or as another's, were paid outright](v5-outside-2-held-rows-were-paid-outright.md)
+- [An old result passed the check of formulas, and sound workbooks were called out of date](v5-outside-3-an-old-result-passed-the-check.md)
+- [Percentages were rescaled, and units were told apart without their capitals](v5-outside-4-percentages-were-rescaled.md)
+- [Of two columns that could be the rent or the weight, one was read without a word](v5-outside-5-a-rival-column-was-passed-over.md)
+- [outside-6: An upgrade dropped the trial balance](v5-outside-6-an-upgrade-dropped-a-view.md)
+- [The calculator died of the user's Java options](v5-outside-8-the-calculator-died-of-java-options.md)
+- [Sheets that the guide allows were refused](v5-outside-9-sheets-that-the-guide-allows.md)
+- [Four wrong answers that stay open](v5-payments-that-name-nothing.md)
+- [A statement "up to now" lacked payments of its own period](v5-record-1-a-statement-up-to-now.md)
+- [After a stall, a payment that had lost its number hung for two minutes](v5-record-2-a-displaced-payment-hung.md)
+- [Reads went backward after a statement, or after a proof that an action was closed](v5-record-3-reads-went-backward.md)
+- [The receipt of a skipped row was lost to its payer](v5-record-4-a-skipped-rows-receipt.md)
+- [A member left during another's recovery, and the posts were locked for good](v5-review-1-leaving-during-a-recovery.md)
+- [rules-1: Two spellings of a name halted every node](v5-rules-1-two-spellings-halted-every-node.md)
+- [rules-2: An outage moved a recovery that had taken effect](v5-rules-2-an-outage-moved-a-past-recovery.md)
+- [rules-3 and halts-5: A settled month was owed again](v5-rules-3-a-settled-month-was-owed-again.md)
+- [rules-4: An operator who accepted a rent could neither cancel it nor seat new keys](v5-rules-4-an-operator-accepted-a-rent.md)
+- [rules-5: Forgiving a far month made every month before it owed](v5-rules-5-forgiving-a-far-month.md)
+- [A space's feed never resumed after a few minutes away](v5-scale-1-a-spaces-feed-never-resumed.md)
+- [scale-3: A pay run filled a mirror's heap](v5-scale-3-a-pay-run-filled-a-mirror.md)
+- [Three faults in taking over a store of version 4](v5-taking-over-a-store-of-version-4.md)
+- [The port guessed which keys it had lost](v5-the-port-guessed-its-lost-keys.md)
+- [user-1: Accepting a cheaper rent for later stopped the collection](v5-user-1-a-cheaper-rent-stopped-the-collection.md)
+- [user-2, user-3 and user-7: What the commands for rents said](v5-user-2-3-7-what-the-rent-commands-said.md)
+- [user-4 and user-6: An approval that no longer counted, and an export without months](v5-user-4-6-an-approval-and-an-export.md)
+- [user-5: A landlord's mirror did not return a lapsed deposit](v5-user-5-a-lapsed-deposit.md)
+- [What is left at the port](v5-what-is-left-at-the-port.md)
 
 ## The order, gossip and Byzantine nodes
 

@@ -5,7 +5,7 @@
 **Cause.** A repair that has got only some of a part's shards reads the file, puts them in, and writes it. A file that cannot be read was already safe, since the shards then go into a spare.
 But a disk that is not mounted has no such file. If it came back between the read and the write, zeros took the place of the shards that no peer could give.
 
-**A fix that passed the test, and is not in.** It changes `Mender`, and a change to the replica needs a run at full size, for which there was no processor.
+**A fix that passed the test, and is not in.** It changes `Mender`, and a change to the replica needs a run at full size, for which there was no processor. The commit "Keep a part of shards that comes back during a repair" holds it.
 Where the read found nothing, such a part is written only if there is still none. `FolderStore` looks after it has written its draft. A disk that comes back later hides the draft, and the write fails.
 
 | Option | |

@@ -1,0 +1,3 @@
+# What the fixes of version 5 cost
+
+Nothing has been measured yet.
