@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down; and shows the mirror's pushes.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-m8A8cT71xx5FDjo/wvg9ON2t5KtLhStW4+yU3XRR2d8=";
+const PAGE_HASH = "sha256-52chAVtgEUuseWvttJwdPV31cW3Z2xBrAv/TQDKoavU=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
