@@ -13,6 +13,7 @@ import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.crypto.PublicKey;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -64,8 +65,9 @@ final class HandOver {
             throw new CommandException(refusal + "some of what you can read might be lost."
                     + " Repeat the command later or with another --node." + WAY_OUT);
         }
-        if (!found.get().equals(Stranded.NOTHING)) {
-            throw new CommandException(refusal + "no key that stays opens " + wordsFor(found.get())
+        Stranded stranded = Objects.requireNonNull(found.get());
+        if (!stranded.equals(Stranded.NOTHING)) {
+            throw new CommandException(refusal + "no key that stays opens " + wordsFor(stranded)
                     + ". First run 'commons key hand-over" + (acting.sends() ? "" : " --to KEY")
                     + "' with the key that leaves or another that opens them, or open the page on its device."
                     + WAY_OUT);

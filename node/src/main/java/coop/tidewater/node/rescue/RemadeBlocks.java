@@ -115,7 +115,7 @@ record RemadeBlocks(StoppedNode node, RescueFolder folder) {
         var signed = new ArrayList<CertifiedHeader>();
         for (BlockHeader last = ledger.engine().applied(); byPrevious.containsKey(node.hashOf(last)); ) {
             last = Objects.requireNonNull(byPrevious.get(node.hashOf(last)));
-            Optional<CertifiedHeader> next = Shares.of(
+            Optional<CertifiedHeader> next = GoodShares.of(
                             last, signersOf(last, remains.lineage()), shares.getOrDefault(node.hashOf(last), Map.of()))
                     .certified();
             if (next.isEmpty()) {

@@ -22,7 +22,7 @@ record RescueFinisher(StoppedNode node, RescueFolder folder, Consumer<String> sa
         Remains remains = Remains.of(node.genesis(), plan.remains());
         Roster roster = remains.newestRoster();
         Committee closing = remains.lineage().newest();
-        Shares onRestart = folder.shares(plan, plan.restart(), closing);
+        GoodShares onRestart = folder.shares(plan, plan.restart(), closing);
         check(onRestart.certified().isPresent(), "only " + onRestart.tally());
         check(remains.isKeptBy(plan.headers()), Examination.DOES_NOT_FOLLOW);
         boolean isFresh = plan.beginsAFreshEpoch();

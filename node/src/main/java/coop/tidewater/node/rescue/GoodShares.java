@@ -16,9 +16,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The good signatures on one block, by creator number. */
-record Shares(BlockHeader header, Roster roster, SortedMap<Integer, BlsSignature> byCreator) {
+record GoodShares(BlockHeader header, Roster roster, SortedMap<Integer, BlsSignature> byCreator) {
     /** @param byId not checked yet */
-    static Shares of(BlockHeader header, Committee signers, Map<Integer, BlsSignature> byId) {
+    static GoodShares of(BlockHeader header, Committee signers, Map<Integer, BlsSignature> byId) {
         Roster roster = signers.roster();
         var good = new TreeMap<Integer, BlsSignature>();
         for (Seat seat : roster.seats()) {
@@ -27,7 +27,7 @@ record Shares(BlockHeader header, Roster roster, SortedMap<Integer, BlsSignature
                 good.put(roster.creatorOf(seat.id()), share);
             }
         }
-        return new Shares(header, roster, good);
+        return new GoodShares(header, roster, good);
     }
 
     /** Empty if they are too few. */
