@@ -46,6 +46,7 @@ Of the losses, n-47 has had no attempt, and n-48 has a fix that waits for a run 
 
 - The models of rents and debts have version 5's rules, and the outside model writes down stopped rents after a stall.
 - `SignaturePoolTest.beyondABound…` fills the room with short actions, where it used junk. `VoteFirstRoomTest`, `WorstCaseMemoryTest` and `EventBufferTest` take their limits from the new weights.
+- `tabs.test.ts` waits for the three reads that one look for an equal payment now takes, where it waited for one.
 - `ContributionTest.aMembersNameStaysWithTheirOwnCoop` demands a refusal, and then gives consent. `RescuePlansTest` lends a ledger where it copied one.
 
 The port's tests were read by another model. They are as strict about paying twice, and would miss a needless 409.

@@ -38,6 +38,9 @@ async function hang(tab: Page): Promise<() => void> {
   return wake;
 }
 
+/** One look reads its own name, and the two under which earlier pages filed it. */
+const NAMES_OF_A_PAYMENT = 3;
+
 test("nor do two tabs without locks that look for an equal payment at one moment", async ({ browser, network }) => {
   const { page } = await Person.arrive(browser, network, { key: "alice", serviceWorkers: "block" });
   // As on a page that is served without HTTPS. Each look at the payments that were made can be held up.
@@ -58,7 +61,7 @@ test("nor do two tabs without locks that look for an equal payment at one moment
     await expect(tab.getByRole("button", { name: "Pay now" })).toBeVisible();
     const [wake, before] = [await hang(tab), await looksOf(tab)];
     await tab.getByRole("button", { name: "Pay now" }).click();
-    await expect.poll(() => looksOf(tab)).toBe(before + 1);
+    await expect.poll(() => looksOf(tab)).toBe(before + NAMES_OF_A_PAYMENT);
     return wake;
   };
   await page.reload();
