@@ -17,5 +17,5 @@ A payer with over 32 entries in one list still reads that list for each payment.
 
 **Test.** `PortStoreTest.aFenceCostsAPaymentNoReadsAndANewDebtIsStillSeen` counts the reads of lists, and failed before.
 
-**The rate is not measured yet.** The one run so far shared its eight cores with over a hundred runnable threads, and gave 35 to 101 a second, with sealed references no slower than the rest. That measures the machine. It also failed the benchmark's check of the
+**The rate** rose from 636 payments a second to 5,518, [timed in turn](../decisions/v5-what-the-fixes-cost.md#the-json-port) with the port's redesign, so that is not this change's gain alone. A first run shared its eight cores with over a hundred runnable threads, and gave 35 to 101 a second, with sealed references no slower than the rest. That measures the machine. It also failed the benchmark's check of the
 balances by 463, since that takes a batch's 503 for unpaid, and 1,477 items had one.

@@ -19,6 +19,20 @@ Four nodes of four cores took the mix of `peak.json` at 30,000 actions a second 
 **No cost shows, and no gain.** The host starved the second pair, and disturbed the third old run, which leaves one clean old run and two new ones. Every finished run got all its receipts, and broke no promise.
 The rate is below the peak, capacity was not measured, and the pay run is a burst of 2 s. In New 2 the generator was 146 ms late, and the report still named no bottleneck.
 
+## The JSON port
+
+`PortBenchmark` with phases of 10 s, at `76a84ced6` and `b79e9237e` in turn. These are payments a second: the median of three runs, and their range. All six passed the check of the balances.
+
+| Phase | Old | New |
+|---|---|---|
+| One at a time | 8 | 9 |
+| 1,000 connections | 636 (547 to 704) | 5,518 (5,252 to 5,571) |
+| Batches of 100 | 720 (693 to 761) | 8,161 (7,683 to 8,468) |
+| Batches of 1,000, from one account | 879 (877 to 980) | 6,750 (5,938 to 6,920) |
+| Batches with sealed references | 129 (127 to 133) | 5,221 (4,689 to 5,380) |
+
+That meets the aim of 2,000, on 32 cores where the earlier figures had eight. Ten seconds show no sustained rate. A cold port's p99 is still about 6 s. A key takes 990 bytes of disk where it took 808, with another mix of payments.
+
 ## Costs that were not timed
 
 - In version 5, rows to accounts that have been owed a debt are charged to the ration, so the network pays 24,000 of them a second, and not 250,000. The pay run above has no such rows.
