@@ -47,6 +47,7 @@ Of the losses, n-47 has had no attempt, and n-48 has a fix that waits for a run 
 - The models of rents and debts have version 5's rules, and the outside model writes down stopped rents after a stall.
 - `SignaturePoolTest.beyondABound…` fills the room with short actions, where it used junk. `VoteFirstRoomTest`, `WorstCaseMemoryTest` and `EventBufferTest` take their limits from the new weights.
 - `tabs.test.ts` waits for the three reads that one look for an equal payment now takes, where it waited for one.
+- `ScriptedDisasterTest.aLentLedgerTakesNothing…`, which is new, waited 5 s for the lender to get ahead. With all fixes merged that made 55 blocks, which an offer covers, so no ledger was lent, and the test said so. It now waits for 80 blocks.
 - `ContributionTest.aMembersNameStaysWithTheirOwnCoop` demands a refusal, and then gives consent. `RescuePlansTest` lends a ledger where it copied one.
 
 The port's tests were read by another model. They are as strict about paying twice, and would miss a needless 409.

@@ -142,7 +142,10 @@ class ScriptedDisasterTest {
             List<Volume.Backup> backups = seats.stream()
                     .map(seat -> seat.volume().backUp(seat.folder().data()))
                     .toList();
-            federation.pass(5_000);
+            // An offer has 64 blocks, so only a lent ledger can bring the seats that far.
+            long beyondAnOffer = heightOf(seats.getFirst()) + 80;
+            assertThat(federation.passUntil(PATIENCE_MILLIS, () -> heightOf(follower) >= beyondAnOffer))
+                    .isTrue();
             assertThat(ledgerOf(follower).blocks(60, 1)).isEmpty();
 
             nodes.forEach(node -> node.stop(false));
