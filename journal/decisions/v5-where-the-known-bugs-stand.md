@@ -26,6 +26,15 @@ The work was done on a [host that withheld half of the processor](v5-ci-on-a-thr
 | n-11 | Yes | See [the costs](v5-what-the-fixes-cost.md) |
 | n-49 | It had been mended, by reading | |
 
+Once the host was quiet, these cases were run again at `b79e9237e`, on real processes, once each. That replaces a "No" above, and what their own entries say of it.
+
+| Result | Ids |
+|---|---|
+| The bug is gone | limits-1, 2 and 3, liars-2, 3 and 4, halts-3, rules-2, 3 and 5, user-1, record-1, 3 and 4, clients-6, operate-4, and the archive's failing bucket |
+| Its script could not be tried, and needs a look | rules-4 |
+
+Version 4 was not run beside them. liars-3 sometimes passes unmended, and needs four more runs. liars-4 had failed twice on the starved host, and was near its threshold on fast machines, so it still counts as open.
+
 A second model tried the port, the closed spaces and the upgrade on real processes for half an hour, and found four bugs, which are mended. It took four nodes from version 4 to 5 under a light load with kills, once.
 The ration, the budget of memory, the rents and the outboxes were only read by another. **Nobody else has tried or read** the rescue's changes, the sheets, `audit`, `coop found`, or the mends of those four bugs.
 
@@ -35,7 +44,7 @@ The ration, the budget of memory, the rents and the outboxes were only read by a
 |---|---|
 | In part: n-3, n-64, n-65, n-66, n-102, user-2, 3, 7, limits-1 in a rescue, a port that is resumed from a snapshot of its memory | Yes |
 | n-4, 6, 8, 9, 10, 12, 13, 18, 19, 20, 23, 24, 25, 26, 39, 40, 47, 48, 54, 61, 62, 75, 76, 78, 79, 80, 82, 83, 85, 89, 90, 91, 93, 95 to 98, 108, 109, operate-1, operate-2 | Yes |
-| In part: liars-4, whose script still failed twice on the starved host; clients-7; n-5 for a held rent; n-101's section titles; user-4 in the page | **None** |
+| In part: liars-4; clients-7; n-5 for a held rent; n-101's section titles; user-4 in the page | **None** |
 | page-1 to 16, which need a browser. user-5, where only the guide's sentence was changed | **None** |
 | n-21, n-22 and blackout-1, which need 300 nodes | **None** |
 | All other rows, which nobody has worked on. [An earlier list](920-a-verdict-for-every-known-bug.md) has many of them, and still calls some mended ones open | **None** |
