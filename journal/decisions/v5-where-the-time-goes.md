@@ -1,0 +1,11 @@
+# Where the time goes, with a third down
+
+## The first table
+
+**The questions,** written before the run. [The last runs](v4-where-the-time-goes.md) froze for 7 s at the kill of 99 nodes, and for 9 s at their return. Neither the simulator nor one starved real node among played peers has shown
+either freeze, the second has no proved cause, and those runs' probes were not kept.
+
+1. Which nodes hold up the rounds in each freeze, and what do their threads do meanwhile? Do they have a starting neighbour, and do they serve pulls?
+2. Has the work on memory and on the crawl changed either freeze?
+
+The slowest of 201 machines decides both, so fewer cannot answer. The layout is that of the last runs. There is one run of `crashes.json`, without its quiet end and its final check.
