@@ -31,7 +31,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a seat says of its shards, to the ledger and to its operator, is what its disk has. */
 class ShardHoldersTest {
@@ -209,7 +208,6 @@ class ShardHoldersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "v5-n-48: the repair writes over it", withExceptions = AssertionError.class)
     void aPartThatComesBackBetweenARepairsLastReadAndItsWriteKeepsTheShardOfALostStripe() {
         ShardedNetwork network = withAPartOfSeveralStripes();
         long period = network.periods().withPage(0).orElseThrow();

@@ -199,6 +199,12 @@ public final class ShardShelf {
         dropSpare(period, part);
     }
 
+    /** Some of the shards of a part that was missing. If it has come back meanwhile it stays, since it may have the others. */
+    public void putIfMissing(long period, Hash part, byte[] bytes) {
+        makeRoom(period);
+        store.putIfAbsent(nameOf(period, "part", part), bytes);
+    }
+
     /** Some of the shards of a part that cannot be read. They lie beside it, since it may yet give the others. */
     public void putSpare(long period, Hash part, byte[] bytes) {
         put(nameOf(period, "spare", part), bytes);

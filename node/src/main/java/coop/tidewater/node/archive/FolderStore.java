@@ -69,13 +69,27 @@ public record FolderStore(Path folder) implements ListableStore {
     /** A draft that a crash leaves behind is written over when the object next is. */
     @Override
     public void put(String name, byte[] bytes) {
+        write(name, bytes, true);
+    }
+
+    /** It looks once the draft is written. If the folder's disk comes back after that, the draft is gone, and the write fails. */
+    @Override
+    public void putIfAbsent(String name, byte[] bytes) {
+        write(name, bytes, false);
+    }
+
+    private void write(String name, byte[] bytes, boolean replaces) {
         Path path = folder.resolve(name).toAbsolutePath();
         Path draft = path.resolveSibling(path.getFileName() + ".part");
         try {
             create(parentOf(path));
             Files.write(draft, bytes);
             sync(draft);
-            Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            if (replaces || Files.notExists(path) || Files.size(path) == 0) {
+                Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            } else {
+                Files.delete(draft);
+            }
             sync(parentOf(path));
         } catch (IOException e) {
             throw failure("write", name, e);

@@ -175,9 +175,11 @@ final class Mender {
             byte[] bytes = shard.bytes(section.stripe(stripe).layout());
             System.arraycopy(bytes, 0, mended, section.offsetInPart(stripe), bytes.length);
         });
-        // Only a whole part may replace one that could not be read, and may yet be sound.
-        if (isWhole || readable.isPresent()) {
+        // Only a whole part may replace one that could not be read or found, and may yet be sound.
+        if (isWhole || readable.filter(bytes -> bytes.length > 0).isPresent()) {
             shelf.putPart(period, name, mended);
+        } else if (readable.isPresent()) {
+            shelf.putIfMissing(period, name, mended);
         } else {
             shelf.putSpare(period, name, mended);
         }
