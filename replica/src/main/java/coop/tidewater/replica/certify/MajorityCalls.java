@@ -1,8 +1,6 @@
 package coop.tidewater.replica.certify;
 
-import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.MAJORITY_PATIENCE_MILLIS;
-import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
 
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.certify.PendingBlock.Applied;
@@ -69,7 +67,9 @@ final class MajorityCalls {
                 continue;
             }
             if (call.dueMillis == NEVER) {
-                call.dueMillis = clock.nowMillis() + (hasLedgersToSpare(call.block) ? MAJORITY_PATIENCE_MILLIS : 0);
+                boolean mayWait =
+                        peers.quorum().hasLedgersToSpare(call.block.header().height());
+                call.dueMillis = clock.nowMillis() + (mayWait ? MAJORITY_PATIENCE_MILLIS : 0);
             }
             if (call.dueMillis > clock.nowMillis()) {
                 nextMillis = Math.min(nextMillis, call.dueMillis);
@@ -78,14 +78,6 @@ final class MajorityCalls {
             }
         }
         return nextMillis;
-    }
-
-    /** Otherwise the certificate would wait for about the slowest of them. */
-    private boolean hasLedgersToSpare(Applied block) {
-        long level = peers.seated().stream()
-                .filter(peer -> peer.height() >= block.header().height() - FRESH_ROUNDS)
-                .count();
-        return level + 1 > roster.supermajority() + roster.size() / SEATS_PER_SPARE;
     }
 
     /** False if too few of the shares are good. */

@@ -87,22 +87,9 @@ final class Beat {
         }
     }
 
-    /** Whether hardly a seat has been spare lately, and all the others' events have come. Everybody then has the same sources. */
-    boolean hasAllOfFew(long round) {
-        return !hasSpareSeats(round) && admittedCount(round) >= expectedCount(round);
-    }
-
-    boolean hasSpareSeats(long round) {
-        return expectedCount(round) > supermajority + rosterSize / SEATS_PER_SPARE;
-    }
-
-    /** Whether no seat at all has been spare, in this round so far and in the two before. */
-    boolean isBare(long round) {
-        return Math.max(admittedCount(round), expectedCount(round)) <= supermajority;
-    }
-
-    private int expectedCount(long round) {
-        return Math.max(admittedCount(round - 1), admittedCount(round - 2));
+    /** As many as either of the two rounds before had. */
+    boolean hasAllItsEvents(long round) {
+        return admittedCount(round) >= Math.max(admittedCount(round - 1), admittedCount(round - 2));
     }
 
     private int admittedCount(long round) {

@@ -126,7 +126,7 @@ final class MissingEvents {
         dependent.awaited.add(missing);
         dependent.missing++;
         if (Slot.creatorOf(request.packedSlot()) == dependent.ref().creator()
-                && ration.isAwaited()
+                && peers.quorum().isAwaited()
                 && !tips.isWithinReach(request.round())
                 && !tips.isForker(dependent.ref().creator())
                 && copyOf(missing) == null) {
@@ -170,7 +170,7 @@ final class MissingEvents {
 
     /** Whether the time that it takes to keep track of what is missing holds up this node, or its peers. */
     boolean isPressed() {
-        return ration.isAwaited() || peers.link().isOnlyShortOfProcessor();
+        return peers.quorum().isAwaited() || peers.link().isOnlyShortOfProcessor();
     }
 
     boolean hasRoomFor(int peer) {
@@ -437,7 +437,7 @@ final class MissingEvents {
 
     private boolean isAwaitedFromAfar(MissingEvent missing, long dueRound) {
         return missing.request.round() > dueRound
-                && ration.arePeersStuck()
+                && peers.quorum().arePeersStuck()
                 && peers.link().isLagging()
                 && !tips.isForker(Slot.creatorOf(missing.request.packedSlot()));
     }

@@ -1,16 +1,14 @@
 package coop.tidewater.replica.dag;
 
-import static coop.tidewater.replica.Tuning.MOVING_MILLIS;
 import static coop.tidewater.replica.Tuning.RATIONED_PULLS_PER_SECOND;
 import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
-import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
-import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static coop.tidewater.replica.Tuning.VAIN_PULL_SHARE;
 
 import coop.tidewater.hashgraph.Hashgraph;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.TokenBucket;
 import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.Quorum;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,32 +28,12 @@ final class PullRation {
     /** To pull a gap brings a node back in half the time. One that has pulled the whole depth and is still behind cannot keep up. */
     private final TokenBucket gaps = new TokenBucket();
 
-    private long peersRound = -1;
-
-    /** Since peers last certified a round. It is counted in sweeps, so a pause of this node's is not taken for their stall. */
-    private long stillMillis;
-
     PullRation(int rosterSize, Hashgraph graph, PullBudget budget, Peers peers, Clock clock) {
         this.graph = graph;
         this.budget = budget;
         this.peers = peers;
         this.clock = clock;
         this.rosterSize = rosterSize;
-    }
-
-    /** To be called in each sweep. */
-    void peersHaveCertified(long round) {
-        stillMillis = round > peersRound ? 0 : stillMillis + SWEEP_MILLIS;
-        peersRound = round;
-    }
-
-    boolean arePeersStuck() {
-        return stillMillis >= STUCK_MILLIS;
-    }
-
-    /** Whether the peers have left this node's graph behind, and now cannot go on without it. */
-    boolean isAwaited() {
-        return graph.highestRound() < peersRound && stillMillis >= peers.patienceMillis();
     }
 
     boolean allows(MissingEvent missing) {
@@ -72,11 +50,14 @@ final class PullRation {
     }
 
     private boolean isOfLittleUse(long round) {
+        Quorum quorum = peers.quorum();
+        long peersRound = quorum.certifiedRound();
         // The event is likely to stand in the same queue as the echoes, or to have been pruned.
-        if ((peers.link().isCongested() && !arePeersStuck() && !isAwaited()) || round < peersRound - graph.depth()) {
+        if ((peers.link().isCongested() && !quorum.arePeersStuck() && !quorum.isAwaited())
+                || round < peersRound - graph.depth()) {
             return true;
         }
-        if (stillMillis >= MOVING_MILLIS || isAwaited()) {
+        if (!quorum.arePeersMoving() || quorum.isAwaited()) {
             return false;
         }
         boolean isInAGap = graph.highestRound() < peersRound && round < peersRound - 1;

@@ -36,8 +36,6 @@ public final class Subscription {
 
     private final int depth;
     private boolean isOn = true;
-    private long peersRound = -1;
-    private long stillMillis;
     private long behindMillis;
     private long behindSinceRound;
     private long promptMillis;
@@ -56,12 +54,9 @@ public final class Subscription {
 
     /**
      * @param certifiedRound the newest that an honest peer has certified
-     * @param patienceMillis for how long they may stand still before this node is needed
+     * @param mayBeNeeded whether they have stopped, perhaps for want of this node
      */
-    public void sweep(long highestRound, long certifiedRound, Link link, int patienceMillis) {
-        stillMillis = certifiedRound > peersRound ? 0 : stillMillis + SWEEP_MILLIS;
-        peersRound = Math.max(peersRound, certifiedRound);
-        boolean mayBeNeeded = stillMillis >= patienceMillis;
+    public void sweep(long highestRound, long certifiedRound, Link link, boolean mayBeNeeded) {
         boolean isBehind = isOn && link != Link.PROMPT && highestRound < certifiedRound && !mayBeNeeded;
         behindSinceRound = behindMillis == 0 ? certifiedRound : behindSinceRound;
         behindMillis = isBehind ? behindMillis + SWEEP_MILLIS : 0;

@@ -2,10 +2,7 @@ package coop.tidewater.replica.peers;
 
 import static coop.tidewater.replica.Tuning.CANDIDATES;
 import static coop.tidewater.replica.Tuning.CURRENT_LAG_BLOCKS;
-import static coop.tidewater.replica.Tuning.MOVING_MILLIS;
 import static coop.tidewater.replica.Tuning.PEERS_PER_NEAR;
-import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
-import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.proof.Lineage;
@@ -50,6 +47,7 @@ public final class Peers {
     private Roster counted;
 
     private final int self;
+    private Quorum quorum;
     private long lastHonestHeight = -1;
 
     /** False once a claim, or whose claims count, may have changed. */
@@ -62,6 +60,7 @@ public final class Peers {
         this.counted = roster;
         this.self = self;
         this.random = random;
+        this.quorum = new Quorum(roster, roster.creatorOf(self), seated, sendQueue.link());
     }
 
     /** The id of this node's seat. */
@@ -71,6 +70,11 @@ public final class Peers {
 
     public LinkEstimate link() {
         return sendQueue.link();
+    }
+
+    /** Of the present epoch. */
+    public Quorum quorum() {
+        return quorum;
     }
 
     public Reputation reputation() {
@@ -85,6 +89,7 @@ public final class Peers {
     public void enter(Roster next) {
         isHonestHeightChecked = false;
         roster = next;
+        quorum = new Quorum(next, next.creatorOf(self), seated, sendQueue.link());
         counted = counted.epoch() > next.epoch() ? counted : next;
         unseated.addAll(seated);
         seated.clear();
@@ -197,18 +202,6 @@ public final class Peers {
 
     public boolean reachSupermajority() {
         return seated.size() + 1 >= roster.supermajority();
-    }
-
-    /**
-     * How long peers may certify nothing before this node takes them to be waiting for it. The fewer seats its links show to be spare,
-     * the sooner. With too few for any round, the fault may well be in its own link.
-     */
-    public int patienceMillis() {
-        int spareSeats = seated.size() + 1 - roster.supermajority();
-        if (spareSeats == 0) {
-            return 0;
-        }
-        return spareSeats > 0 && spareSeats <= roster.size() / SEATS_PER_SPARE ? MOVING_MILLIS : STUCK_MILLIS;
     }
 
     /** As {@link #reachSupermajority}, but for those that have said that they are no witnesses. They may all be as lost as this node. */

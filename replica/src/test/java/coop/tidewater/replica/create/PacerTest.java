@@ -44,7 +44,7 @@ class PacerTest {
                     TestNode.ALL_SIGNATURES_HOLD.signer(),
                     node.effects,
                     node.counters),
-            node.link,
+            node.peers,
             node,
             node.counters.spans());
 
@@ -142,6 +142,7 @@ class PacerTest {
                 _ -> Signature.of(new byte[Signature.BYTES]));
         pacer.arrived(CompactEvent.bare(event), 0);
         graph.add(event);
+        node.peers.quorum().admitted(event.ref());
         pacer.admitted(slot.round());
     }
 }

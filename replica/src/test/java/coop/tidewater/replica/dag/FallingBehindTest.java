@@ -172,7 +172,7 @@ class FallingBehindTest {
 
     private void passARound() {
         node.host.link.sawEcho(node.host.peers.get(1), 20);
-        node.buffer.peersHaveCertified(node.graph.floor() + depth);
+        node.peersHaveCertified(node.graph.floor() + depth);
         node.buffer.sweep(true);
         for (int trip = 0; trip < 10; trip++) {
             node.host.pass(ROUND_MILLIS / 10);

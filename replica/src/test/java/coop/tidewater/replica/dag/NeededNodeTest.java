@@ -137,7 +137,7 @@ class NeededNodeTest {
         IntStream.range(SEATS - dead, SEATS)
                 .filter(node.host.peers::isConnected)
                 .forEach(node.host.peers::disconnected);
-        return node.host.peers.patienceMillis();
+        return node.host.peers.quorum().patienceMillis();
     }
 
     private int tripsToRejoin(IntPredicate servesChains) {
@@ -146,7 +146,7 @@ class NeededNodeTest {
 
     private int tripsToRejoin(IntPredicate servesChains, IntConsumer beforeEachTrip) {
         patienceWithout(node.roster.tolerated());
-        node.buffer.peersHaveCertified(CERTIFIED_ROUND);
+        node.peersHaveCertified(CERTIFIED_ROUND);
         beforeEachTrip.accept(0);
         network.graph.eventsOf(TOP_ROUND).stream()
                 .filter(event -> node.host.peers.isConnected(event.creator()) && !node.buffer.holdsUp(event.creator()))
@@ -157,7 +157,7 @@ class NeededNodeTest {
             beforeEachTrip.accept(trips + 1);
             if (node.host.nowMillis() % SWEEP_MILLIS == 0) {
                 node.host.link.sawEcho(node.host.peers.get(1), TRIP_MILLIS);
-                node.buffer.peersHaveCertified(CERTIFIED_ROUND);
+                node.peersHaveCertified(CERTIFIED_ROUND);
                 node.buffer.sweep(true);
             }
             tick();

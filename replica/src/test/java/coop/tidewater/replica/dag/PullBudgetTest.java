@@ -111,7 +111,7 @@ class PullBudgetTest {
     private void pass(int millis, IntPredicate answers) {
         for (int sweep = 0; sweep < millis / SWEEP_MILLIS; sweep++) {
             node.host.link.sawEcho(node.host.peers.get(1), 20);
-            node.buffer.peersHaveCertified(-1);
+            node.peersHaveCertified(-1);
             node.buffer.sweep(true);
             for (int tick = 0; tick < SWEEP_MILLIS; tick++) {
                 node.host.pass(1);

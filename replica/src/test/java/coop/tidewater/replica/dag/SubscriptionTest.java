@@ -11,6 +11,7 @@ import static coop.tidewater.replica.dag.Subscription.Link.PROMPT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.replica.TestNode;
+import coop.tidewater.replica.peers.Peers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,7 @@ class SubscriptionTest {
     private static final int DEPTH = 20;
 
     private final Subscription subscription = new Subscription(DEPTH);
-    private int patienceMillis = STUCK_MILLIS;
+    private final Peers peers = new TestNode(4).peers;
     private long certifiedRound;
 
     @Test
@@ -40,7 +41,7 @@ class SubscriptionTest {
     @Test
     void withNoSeatToSpareItListensAtOnce() {
         millisUntilItChanges(1, 1, CONGESTED);
-        patienceMillis = 0;
+        peers.disconnected(3);
 
         assertThat(millisUntilItChanges(1, 1, CONGESTED)).isEqualTo(SWEEP_MILLIS);
         assertThat(millisUntilItChanges(1, 1, CONGESTED)).isEqualTo(NEVER);
@@ -87,7 +88,12 @@ class SubscriptionTest {
         int millis = 0;
         for (; subscription.isOn() == wasOn && millis < NEVER; millis += SWEEP_MILLIS) {
             certifiedRound += roundsPerSweep;
-            subscription.sweep(certifiedRound - roundsBehind, certifiedRound, link, patienceMillis);
+            peers.quorum().sweep(certifiedRound, true, _ -> true);
+            subscription.sweep(
+                    certifiedRound - roundsBehind,
+                    certifiedRound,
+                    link,
+                    peers.quorum().arePeersWaiting());
         }
         return millis;
     }

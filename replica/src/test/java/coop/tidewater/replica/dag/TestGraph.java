@@ -93,6 +93,11 @@ final class TestGraph implements EventBuffer.Listener {
         return again;
     }
 
+    /** A sweep finds that an honest peer has certified this round. */
+    void peersHaveCertified(long round) {
+        host.peers.quorum().sweep(round, true, tips::isHeeded);
+    }
+
     void finishSyncs() {
         durability.synced(durability.nextMark() - 1);
     }
