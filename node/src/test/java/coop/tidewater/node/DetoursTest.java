@@ -9,14 +9,10 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DetoursTest {
     /** The call to a founder shows that the node has started, and dials. No founder answers it. */
     @Test
-    @ExpectedToFail(
-            value = "operate-2: only the seats of the roster that a node knows are dialled",
-            withExceptions = AssertionError.class)
     void aNodeWithAnEmptyDiskCallsALaterSeatThatItIsToldOf(@TempDir Path folder) throws IOException {
         try (var founder = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
                 var later = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());

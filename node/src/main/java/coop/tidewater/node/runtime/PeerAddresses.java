@@ -2,6 +2,7 @@ package coop.tidewater.node.runtime;
 
 import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.state.NotHeldException;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.protocol.state.Governance;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,22 @@ public final class PeerAddresses {
     public String of(Seat seat) {
         Proved known = proved;
         if (known != null && known.height > ledger.certified().header().height()) {
-            return known.governance.addressOf(seat);
+            return known.governance.addressOf(successorOf(seat, known.governance.roster()));
         }
         try {
             return ledger.governance().addressOf(seat);
         } catch (NotHeldException noStateYet) {
             return seat.address();
+        }
+    }
+
+    /** New keys come with a seat of their own, at any address. A seat that this node's ledger lacks may be newer than that roster. */
+    private Seat successorOf(Seat seat, Roster later) {
+        int creator = later.creatorOf(seat.id());
+        try {
+            return creator >= 0 && ledger.governance().roster().seats().contains(seat) ? later.seat(creator) : seat;
+        } catch (NotHeldException noStateYet) {
+            return seat;
         }
     }
 }

@@ -13,13 +13,9 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeerAddressesTest {
     @Test
-    @ExpectedToFail(
-            value = "operate-1: the address is taken from the seat that the node knows, not from the proved roster",
-            withExceptions = AssertionError.class)
     void aNodeWithOnlyTheFoundingStateFindsAPeerThatGotNewKeysElsewhere(@TempDir Path folder) {
         List<Seat> founders = List.of(seatAt(0, 9000), seatAt(1, 9001), seatAt(2, 9002), seatAt(3, 9003));
         Genesis genesis;
@@ -34,6 +30,8 @@ class PeerAddressesTest {
             addresses.learn(100, ledger.governance().withRoster(later));
 
             assertThat(addresses.of(founders.get(1))).isEqualTo(rekeyed.address());
+            Seat stillLater = seatAt(1, 9021);
+            assertThat(addresses.of(stillLater)).isEqualTo(stillLater.address());
         }
     }
 
