@@ -14,11 +14,14 @@ import coop.tidewater.ledger.history.PostBundles;
 import coop.tidewater.ledger.history.Section;
 import coop.tidewater.ledger.history.SectionWriter;
 import coop.tidewater.ledger.history.ShardShelf;
+import coop.tidewater.ledger.history.Stripes;
+import coop.tidewater.ledger.shards.Cell;
 import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.state.Post;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -413,9 +416,6 @@ class BeyondAThirdTest {
 
     /** One seat's shards and another's backup are just enough. */
     @Test
-    @ExpectedToFail(
-            value = "v5-n-47: an erasure destroys the shard that a backup needs",
-            withExceptions = AssertionError.class)
     void aBackupStillSufficesOnceATextHasBeenErasedFromTheRemains() {
         ShardedNetwork network = withHistory(4, 0);
         ShardDisk backup = network.peers.get(1).shards.copy();
@@ -428,6 +428,63 @@ class BeyondAThirdTest {
         network.run(200_000);
 
         assertThat(readablePosts(network)).hasSize(2 * Post.PER_PAGE - 1);
+        assertThat(readablePosts(network, List.of(2, 3)))
+                .as("once the period has been coded again")
+                .hasSize(2 * Post.PER_PAGE - 1);
+    }
+
+    /** Seats 0 and 1 have the data. A cell holds parts of at most four bundles. */
+    @ParameterizedTest
+    @CsvSource({"0, 2, 5", "1, 2, 5", "2, 0, 5", "2, 1, 150", "2, 3, 400", "1, 0, 400"})
+    void withParityAnErasureCostsOnlyTheRowsOfItsBundle(int survivor, int restored, long post) {
+        ShardedNetwork network = restoredAfterAnErasure(survivor, restored, post);
+
+        assertThat(readablePosts(network)).hasSizeGreaterThanOrEqualTo(2 * Post.PER_PAGE - 8 * PostBundles.POSTS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "v5-n-47: the backup's parity is masked by the very text that had to go",
+            withExceptions = AssertionError.class)
+    void andNotEvenThose() {
+        assertThat(readablePosts(restoredAfterAnErasure(0, 2, 5))).hasSize(2 * Post.PER_PAGE - 1);
+    }
+
+    private static ShardedNetwork restoredAfterAnErasure(int survivor, int restored, long post) {
+        ShardedNetwork network = withHistory(4, 0);
+        ShardDisk backup = network.peers.get(restored).shards.copy();
+        ShardDisk left = network.peers.get(survivor).shards.copy();
+        var erasure = List.of(network.erasureOf(post));
+        loseTheShardsFrom(0, network);
+        putBack(left, network.peers.get(survivor));
+        network.run(60_000);
+        network.order(erasure);
+        pass(90, network);
+        assertThat(network.isInTheClearOnAnyShard(post)).isFalse();
+
+        putBack(backup, network.peers.get(restored));
+        network.run(200_000);
+        return network;
+    }
+
+    @Test
+    void parityOfAnErasedTextLeavesTheDiskAndTheOtherRowsStay() {
+        ShardedNetwork network = withHistory(4, 0);
+        ShardDisk left = network.peers.get(2).shards.copy();
+        var shelf = new ShardShelf(left);
+        Section posts = shelf.headsOf(0).firstEntry().getValue().contents().section(Section.Kind.POSTS);
+        List<Cell> before = shelf.cells(Stripes.questionFor(0, posts, 0, 0b11).of(2));
+        var erasure = List.of(network.erasureOf(5));
+        loseTheShardsFrom(0, network);
+        putBack(left, network.peers.get(2));
+        network.run(60_000);
+
+        network.order(erasure);
+        pass(90, network);
+
+        assertThat(latin1(new ShardShelf(network.peers.get(2).shards).part(0, posts.nameOf(0))))
+                .doesNotContain(latin1(before.get(0).bytes()).substring(1_000, 1_032))
+                .contains(latin1(before.get(1).bytes()));
     }
 
     @Test
@@ -516,7 +573,11 @@ class BeyondAThirdTest {
     }
 
     static List<Long> readablePosts(ShardedNetwork network) {
-        ArchiveSource seats = network.audit(network.peers.keySet()).source();
+        return readablePosts(network, network.peers.keySet());
+    }
+
+    private static List<Long> readablePosts(ShardedNetwork network, Collection<Integer> holders) {
+        ArchiveSource seats = network.audit(holders).source();
         return LongStream.range(0, 2 * Post.PER_PAGE)
                 .filter(post -> {
                     try {

@@ -152,11 +152,42 @@ public final class Remnants {
                     .thenAccept(found::putAll)
                     .handle((_, _) -> true);
         }
+        for (List<Edition> family : families) {
+            steps = steps.thenCompose(_ -> addSingly(found, family, roots, blanked))
+                    .handle((_, _) -> true);
+        }
         return steps.thenApply(_ -> roots.keySet().stream()
                 .filter(page -> firstPostsOn(page).allMatch(found::containsKey))
                 .collect(Collectors.toMap(
                         page -> page,
                         page -> PostBundles.page(firstPostsOn(page).mapToObj(found::get)))));
+    }
+
+    /**
+     * A stripe of which cells have been struck out may never be whole again, though each of its bundles is in the other cells or has been
+     * salvaged. It ends with the first that is nowhere.
+     */
+    private CompletableFuture<?> addSingly(
+            Map<Long, PostBundles.Bundle> found, List<Edition> family, Map<Long, Hash> roots, Ranges blanked) {
+        CompletableFuture<?> steps = CompletableFuture.completedFuture(true);
+        for (Map.Entry<Long, Hash> page : roots.entrySet()) {
+            for (long first : firstPostsOn(page.getKey())
+                    .filter(post -> !found.containsKey(post))
+                    .toArray()) {
+                steps = steps.thenCompose(_ -> Stripes.firstOf(
+                                period, family, edition -> bundleIn(edition.contents, first, page.getValue(), blanked)))
+                        .thenAccept(bundle -> found.put(first, bundle));
+            }
+        }
+        return steps;
+    }
+
+    private CompletableFuture<PostBundles.Bundle> bundleIn(Contents edition, long first, Hash root, Ranges blanked) {
+        return stripes.read(period, edition.section(Section.Kind.POSTS), new PostBundles(edition).bundleOf(first))
+                .exceptionallyCompose(_ -> new Salvage(stripes, edition).bundleOf(first, root))
+                .thenApply(bytes -> Optional.of(Decoder.whole(bytes, in -> PostBundles.Bundle.decode(in, first)))
+                        .filter(bundle -> bundle.isOn(root) && bundle.hasAllTextsBut(blanked))
+                        .orElseThrow(() -> new ShardsLackingException(period, false)));
     }
 
     private static LongStream firstPostsOn(long page) {

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * The posts that could still be read of a lost period, before an erasure had its shards zeroed. A shard with a hole proves nothing, but a
+ * The posts that could still be read of a lost period, before an erasure had cells of its shards struck out. A cell with a hole proves nothing, but a
  * bundle proves its posts by their own hashes, whichever texts it lacks. They are kept by page, and go with their edition.
  */
 public final class Salvage {

@@ -80,15 +80,14 @@ public record Section(Kind kind, ShardPlacement placement, long bytes, List<Hash
         return IntStream.rangeClosed((int) (extent.start() / startOf(1)), (int) ((extent.end() - 1) / startOf(1)));
     }
 
-    /** The stripes in which that place's shard has some of those bytes, or is parity of them. */
-    public IntStream stripesTellingOf(BlockBundles.Extent extent, int place, long period) {
-        return stripesWith(extent).filter(stripe -> {
-            StripeLayout layout = stripe(stripe).layout();
-            int shard = shardAt(place, period, stripe);
-            long start = startOf(stripe) + (long) shard * layout.shardBytes();
-            return shard >= layout.dataShards()
-                    || (start < extent.end() && extent.start() < start + layout.shardBytes());
-        });
+    /** The rows in which that shard's cell has some of those bytes, or is parity of them. */
+    public IntStream rowsTellingOf(BlockBundles.Extent extent, int stripe, int shard) {
+        StripeLayout layout = stripe(stripe).layout();
+        int start = Math.clamp(extent.start() - startOf(stripe), 0, layout.bytes());
+        int end = Math.clamp(extent.end() - startOf(stripe), 0, layout.bytes());
+        return IntStream.range(start / Cell.BYTES, Math.ceilDiv(end, Cell.BYTES))
+                .filter(cell -> shard >= layout.dataShards() || cell / layout.rows() == shard)
+                .map(cell -> cell % layout.rows());
     }
 
     static Section decode(Kind kind, ShardPlacement placement, Decoder in) {

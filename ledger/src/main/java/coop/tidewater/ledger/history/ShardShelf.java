@@ -6,6 +6,7 @@ import coop.tidewater.ledger.archive.ListableStore;
 import coop.tidewater.ledger.archive.UnreadableException;
 import coop.tidewater.ledger.shards.Cell;
 import coop.tidewater.ledger.shards.Shard;
+import coop.tidewater.ledger.shards.ShardRemains;
 import coop.tidewater.ledger.shards.Stripe;
 import coop.tidewater.ledger.shards.StripeLayout;
 import coop.tidewater.ledger.shards.StripeReader;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -333,22 +335,26 @@ public final class ShardShelf {
         return answer.orElse(new byte[0]);
     }
 
-    /** None unless its shard is sound, so that a seat with a bad disk is not taken for a forger. */
+    /** None unless its shard is sound, but for cells that are struck out, so that a seat with a bad disk is not taken for a forger. */
     public List<Cell> cells(ShardQuestion.Cells asked) {
-        return shard(asked)
-                .map(shard -> IntStream.range(0, asked.stripe().layout().rows())
-                        .filter(row -> (asked.rows() >> row & 1) == 1)
-                        .mapToObj(shard::cell)
-                        .toList())
+        return find(asked, bytes -> ShardRemains.in(asked.stripe(), bytes, 0, asked.shard()))
+                .map(remains -> remains.cells(row -> (asked.rows() >> row & 1) == 1))
                 .orElse(List.of());
     }
 
-    /** From whichever edition has that stripe. One changed stripe gives all of its part another name. */
     public Optional<Shard> shard(ShardQuestion.Cells asked) {
-        return shardIn(asked.part(), asked)
+        return find(asked, bytes -> asked.stripe().shardIn(bytes, 0, asked.shard()));
+    }
+
+    /** From whichever edition has that stripe. One changed stripe gives all of its part another name. */
+    private <T> Optional<T> find(ShardQuestion.Cells asked, Function<byte[], Optional<T>> check) {
+        int length = asked.stripe().layout().storedBytes();
+        Function<Hash, Optional<T>> inPart =
+                part -> check.apply(partRange(asked.period(), part, asked.offset(), length));
+        return inPart.apply(asked.part())
                 .or(() -> partsWith(asked.stripe(), asked.period()).stream()
                         .filter(part -> !part.equals(asked.part()))
-                        .flatMap(part -> shardIn(part, asked).stream())
+                        .flatMap(part -> inPart.apply(part).stream())
                         .findFirst());
     }
 
@@ -363,11 +369,6 @@ public final class ShardShelf {
         } catch (UncheckedIOException cannotList) {
             return List.of();
         }
-    }
-
-    private Optional<Shard> shardIn(Hash part, ShardQuestion.Cells asked) {
-        int length = asked.stripe().layout().storedBytes();
-        return asked.stripe().shardIn(partRange(asked.period(), part, asked.offset(), length), 0, asked.shard());
     }
 
     /** Deletes all of the period's files but those of these editions. The heads go last, since a start goes by them to find what is left over. */

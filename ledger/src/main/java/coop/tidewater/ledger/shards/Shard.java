@@ -7,6 +7,7 @@ import coop.tidewater.protocol.history.SealedHeaders;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** What one seat keeps of a {@link Stripe}: a cell of each row, and the path from their root to the stripe's. */
@@ -17,10 +18,14 @@ public final class Shard {
     private final MerkleTree tree;
 
     Shard(int index, List<byte[]> cells, List<Hash> path) {
+        this(index, cells, path, Merkle::leafHash);
+    }
+
+    private Shard(int index, List<byte[]> cells, List<Hash> path, Function<byte[], Hash> hashOfCell) {
         this.index = index;
         this.cells = cells;
         this.path = path;
-        this.tree = MerkleTree.of(cells.stream().map(Merkle::leafHash).toList());
+        this.tree = MerkleTree.of(cells.stream().map(hashOfCell).toList());
     }
 
     public SealedHeaders.DataShard asData() {
@@ -41,6 +46,10 @@ public final class Shard {
         return tree.root();
     }
 
+    Hash hashOf(int row) {
+        return tree.leaf(row);
+    }
+
     List<Hash> path() {
         return path;
     }
@@ -52,10 +61,11 @@ public final class Shard {
         return out.list(path, Hash::encode).buffer();
     }
 
-    static Shard decode(StripeLayout layout, int index, Decoder in) {
+    static Shard decode(StripeLayout layout, int index, Decoder in, Function<byte[], Hash> hashOfCell) {
         return new Shard(
                 index,
                 Stream.generate(() -> in.raw(Cell.BYTES)).limit(layout.rows()).toList(),
-                in.list(StripeLayout.SHARD_LEVELS, Hash::decode));
+                in.list(StripeLayout.SHARD_LEVELS, Hash::decode),
+                hashOfCell);
     }
 }

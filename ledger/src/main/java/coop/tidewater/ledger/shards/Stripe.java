@@ -29,7 +29,8 @@ public record Stripe(StripeLayout layout, Hash root) {
         try {
             return bytes.length - offset < layout.storedBytes()
                     ? Optional.empty()
-                    : Optional.of(Shard.decode(layout, index, new Decoder(bytes, offset, layout.storedBytes())))
+                    : Optional.of(Shard.decode(
+                                    layout, index, new Decoder(bytes, offset, layout.storedBytes()), Merkle::leafHash))
                             .filter(this::has);
         } catch (MalformedException damaged) {
             return Optional.empty();

@@ -6,6 +6,7 @@
  * Writing    StripeEncoder gives a Stripe, which commits to every Shard, in a StripeLayout
  * Reading    a StripeReader takes Cells from anyone, checks each, and gives the bytes
  *            a MixedStripe decodes cells of several versions of a stripe together
+ * Erasing    ShardRemains are the Cells of a Shard that tell nothing of an erased text
  * </pre>
  */
 package coop.tidewater.ledger.shards;

@@ -18,13 +18,13 @@ import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.wire.Decoder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +106,8 @@ final class Mender {
         var failures = new ArrayList<CompletableFuture<Boolean>>();
         CompletableFuture<?> last = CompletableFuture.completedFuture(true);
         for (Section section : contents.sections()) {
-            BitSet givenUp = section.kind() == Section.Kind.POSTS ? remains.givenUpIn(contents, digest) : new BitSet();
+            Set<Integer> givenUp =
+                    section.kind() == Section.Kind.POSTS ? remains.givenUpIn(contents, digest) : Set.of();
             for (int part = 0; part < section.parts() && place != ShardPlacement.VACANT; part++) {
                 var asked = new ShardQuestion.Rebuilt(
                         contents.period(), digest, section.kind(), part * Section.STRIPES_PER_PART, place);
@@ -120,13 +121,13 @@ final class Mender {
 
     /** @param first names the part's first shard */
     private CompletableFuture<Boolean> mendPart(
-            Section section, ShardQuestion.Rebuilt first, BitSet givenUp, boolean hasHead) {
+            Section section, ShardQuestion.Rebuilt first, Set<Integer> givenUp, boolean hasHead) {
         long period = first.period();
         int part = first.stripe() / Section.STRIPES_PER_PART;
         byte[] stored = shelf.part(period, section.nameOf(part));
         var sound = new HashMap<Integer, Shard>();
         var lacking = new ArrayList<ShardQuestion.Rebuilt>();
-        section.stripesOf(part).filter(stripe -> !givenUp.get(stripe)).forEach(stripe -> {
+        section.stripesOf(part).filter(stripe -> !givenUp.contains(stripe)).forEach(stripe -> {
             var wanted = new ShardQuestion.Rebuilt(period, first.digest(), first.kind(), stripe, first.place());
             shardIn(stored, section, wanted)
                     .ifPresentOrElse(shard -> sound.put(stripe, shard), () -> lacking.add(wanted));

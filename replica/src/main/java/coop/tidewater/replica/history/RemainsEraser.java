@@ -8,11 +8,12 @@ import coop.tidewater.ledger.history.SealingView;
 import coop.tidewater.ledger.history.Section;
 import coop.tidewater.ledger.history.ShardShelf;
 import coop.tidewater.ledger.history.Stripes;
+import coop.tidewater.ledger.shards.ShardRemains;
+import coop.tidewater.ledger.shards.Stripe;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.history.Period;
 import coop.tidewater.protocol.state.Ranges;
 import coop.tidewater.replica.host.Clock;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -22,13 +23,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Takes erased texts out of what is left of a lost period, which no new edition can replace. It zeroes this seat's shard of a stripe if that
- * has such a text, or is parity of one. The other posts in it go to the {@link Salvage} first. All else stays, to be read or to be joined
+ * Takes erased texts out of what is left of a lost period, which no new edition can replace. It strikes out each cell of this seat's that
+ * has some of such a text's bundle, or is parity of it. The other posts in that stripe go to the {@link Salvage} first. All else stays, to be read or to be joined
  * with a backup.
  */
 final class RemainsEraser {
@@ -177,9 +178,9 @@ final class RemainsEraser {
         Section posts = edition.section(Section.Kind.POSTS);
         stripesWith(erased, edition).stream()
                 .forEach(stripe -> shelf.dropWhole(edition.period(), posts.stripe(stripe)));
-        BitSet tainted = stripesTellingOf(erased, edition);
+        Map<Integer, BitSet> tainted = rowsTellingOf(erased, edition);
         for (int part = 0; part < posts.parts(); part++) {
-            int[] ofPart = posts.stripesOf(part).filter(tainted::get).toArray();
+            int[] ofPart = posts.stripesOf(part).filter(tainted::containsKey).toArray();
             if (ofPart.length == 0) {
                 continue;
             }
@@ -188,14 +189,7 @@ final class RemainsEraser {
             byte[] bytes =
                     readable.orElseGet(() -> shelf.part(edition.period(), name)).clone();
             for (int stripe : ofPart) {
-                int start = Math.min(bytes.length, posts.offsetInPart(stripe));
-                Arrays.fill(
-                        bytes,
-                        start,
-                        Math.min(
-                                bytes.length,
-                                start + posts.stripe(stripe).layout().storedBytes()),
-                        (byte) 0);
+                strikeOut(tainted.getOrDefault(stripe, new BitSet()), edition, stripe, bytes);
             }
             if (readable.isPresent() && bytes.length > 0) {
                 shelf.putPart(edition.period(), name, bytes);
@@ -207,8 +201,24 @@ final class RemainsEraser {
         }
     }
 
+    /** Nobody can say what a damaged shard tells, so all of it goes. */
+    private void strikeOut(BitSet rows, Contents edition, int number, byte[] part) {
+        Section posts = edition.section(Section.Kind.POSTS);
+        Stripe stripe = posts.stripe(number);
+        int start = Math.min(part.length, posts.offsetInPart(number));
+        byte[] left = ShardRemains.in(stripe, part, start, ownShardOf(edition, number))
+                .map(remains -> remains.bytesWithout(rows::get))
+                .orElseGet(() -> new byte[stripe.layout().storedBytes()]);
+        System.arraycopy(left, 0, part, start, Math.min(left.length, part.length - start));
+    }
+
+    private int ownShardOf(Contents edition, int stripe) {
+        return edition.section(Section.Kind.POSTS)
+                .shardAt(stripes.placeIn(edition.placement()), edition.period(), stripe);
+    }
+
     /** The stripes of that edition's posts whose shards no repair is to bring back. */
-    BitSet givenUpIn(Contents edition, Hash digest) {
+    Set<Integer> givenUpIn(Contents edition, Hash digest) {
         return lost(edition.period())
                 .filter(_ -> state.periods()
                         .get(edition.period())
@@ -216,30 +226,34 @@ final class RemainsEraser {
                         .orElseThrow()
                         .digest()
                         .equals(digest))
-                .map(_ -> stripesTellingOf(Ranges.of(state.erasedIn(edition.span())), edition))
-                .orElseGet(BitSet::new);
+                .map(_ -> rowsTellingOf(Ranges.of(state.erasedIn(edition.span())), edition)
+                        .keySet())
+                .orElse(Set.of());
     }
 
-    /** Those in which this seat's shard tells anything of these texts. */
-    private BitSet stripesTellingOf(Ranges erased, Contents edition) {
-        int place = stripes.placeIn(edition.placement());
-        return stripesOf(
-                erased,
-                edition,
-                bundle -> edition.section(Section.Kind.POSTS).stripesTellingOf(bundle, place, edition.period()));
+    /** By stripe, those in which this seat's cell tells anything of these texts. A stripe with none is left out. */
+    private Map<Integer, BitSet> rowsTellingOf(Ranges erased, Contents edition) {
+        Section posts = edition.section(Section.Kind.POSTS);
+        var found = new HashMap<Integer, BitSet>();
+        bundlesWith(erased, edition)
+                .forEach(bundle -> posts.stripesWith(bundle)
+                        .forEach(stripe -> posts.rowsTellingOf(bundle, stripe, ownShardOf(edition, stripe))
+                                .forEach(row -> found.computeIfAbsent(stripe, _ -> new BitSet())
+                                        .set(row))));
+        return found;
     }
 
     static BitSet stripesWith(Ranges erased, Contents edition) {
-        return stripesOf(erased, edition, edition.section(Section.Kind.POSTS)::stripesWith);
+        var found = new BitSet();
+        bundlesWith(erased, edition)
+                .flatMapToInt(edition.section(Section.Kind.POSTS)::stripesWith)
+                .forEach(found::set);
+        return found;
     }
 
-    private static BitSet stripesOf(
-            Ranges erased, Contents edition, Function<BlockBundles.Extent, IntStream> ofBundle) {
-        var bundles = new PostBundles(edition);
-        var found = new BitSet();
-        erased.stream()
+    private static Stream<BlockBundles.Extent> bundlesWith(Ranges erased, Contents edition) {
+        return erased.stream()
                 .filter(post -> !edition.blanked().contains(post))
-                .forEach(post -> ofBundle.apply(bundles.bundleOf(post)).forEach(found::set));
-        return found;
+                .mapToObj(new PostBundles(edition)::bundleOf);
     }
 }
