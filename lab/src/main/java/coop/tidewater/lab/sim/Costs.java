@@ -45,6 +45,9 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
 
     static final double ACTION_SIGNATURE = 12;
 
+    /** In large batches, on processors with wide vectors. */
+    private static final double BATCHED_SIGNATURE = 4.7;
+
     /** To decode and hash an action, whether its signature is checked or not. */
     static final double ACTION_PARSING = 1.5;
 
@@ -97,8 +100,9 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
     }
 
     /** The replica's thread, to complete an event, add it to the graph, and count the vouches for it. */
-    static double admitting(Event event) {
-        return event.parents().size() * GRAPH_PER_PARENT + event.payload().count() * GRAPH_PER_ITEM;
+    static double admitting(Event event, double scale) {
+        return event.parents().size() * scale * scale * GRAPH_PER_PARENT
+                + event.payload().count() * GRAPH_PER_ITEM;
     }
 
     static double certifying(int shares) {
@@ -107,6 +111,11 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
 
     long syncMicros(RandomGenerator random) {
         return Noise.around(syncMicros, random);
+    }
+
+    /** In an event, with its parsing. */
+    double checkingAnAction() {
+        return (hosts == Hosting.SHARED ? BATCHED_SIGNATURE : ACTION_SIGNATURE) + ACTION_PARSING;
     }
 
     double applying(long items) {

@@ -1,6 +1,7 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.hashgraph.OrderedRound;
+import coop.tidewater.lab.sim.cpu.Niceness;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.cpu.ThreadPool;
 import coop.tidewater.lab.sim.store.StandInLines;
@@ -30,15 +31,20 @@ final class LedgerThread {
     LedgerThread(Processor processor, Costs costs, SignatureThreads signatures, HostLimits limits) {
         this.costs = costs;
         this.signatures = signatures;
-        writer = new ThreadPool(processor, 1, false);
+        writer = new ThreadPool(processor, 1, Niceness.LEDGER);
         writer.restAfterEachJob(limits::ledgerRestMicros);
-        helpers = new ThreadPool(processor, 1, false);
-        filler = new ThreadPool(processor, 1, false);
-        disk = new ThreadPool(processor, 1, false);
+        helpers = new ThreadPool(processor, 1, Niceness.LEDGER);
+        filler = new ThreadPool(processor, 1, Niceness.NORMAL);
+        disk = new ThreadPool(processor, 1, Niceness.NORMAL);
     }
 
     void run(double workMicros, Runnable then) {
         writer.run(nextRank++, workMicros, then);
+    }
+
+    /** It begins no work until the answer is run. */
+    Runnable awaitState() {
+        return writer.holdAThread();
     }
 
     void restore(Runnable then) {

@@ -3,8 +3,10 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.sim.cpu.EventLoop;
 import coop.tidewater.lab.sim.cpu.Processor;
+import coop.tidewater.lab.sim.cpu.SharedHost;
 import coop.tidewater.lab.sim.cpu.Tunnel;
 import coop.tidewater.lab.sim.store.NodeLedger;
+import coop.tidewater.node.runtime.ReplicaInputs;
 import coop.tidewater.protocol.event.UnknownKeyException;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
@@ -13,7 +15,8 @@ import coop.tidewater.replica.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 
 /** Takes the time of the thread that reads and writes a node's links, and hands what it has read to the replica's. */
 final class LinksThread {
@@ -21,6 +24,8 @@ final class LinksThread {
 
     /** A message passes the links' thread and a tunnel's, at either end. */
     private static final int LINK_WAKE_UPS = 4;
+
+    private record Input(int peer, LongConsumer afterMillis) {}
 
     private final World world;
     private final Machine machine;
@@ -31,7 +36,7 @@ final class LinksThread {
     private final Tunnel tunnel;
 
     /** What the links' thread has read in this turn. */
-    private final List<Runnable> read = new ArrayList<>();
+    private final List<Input> read = new ArrayList<>();
 
     /** By peer, of the last packet. */
     private final long[] sentMillis;
@@ -47,35 +52,51 @@ final class LinksThread {
         this.replicaThread = replicaThread;
         this.sentMillis = new long[world.plan().nodes()];
         this.receivedMillis = new long[world.plan().nodes()];
-        this.tunnel = new Tunnel(processor, world.plan().costs().hosts().byteMicros());
+        this.tunnel = machine.host()
+                .map(SharedHost::tunnel)
+                .orElseGet(
+                        () -> new Tunnel(processor, world.plan().costs().hosts().byteMicros()));
         this.loop = new EventLoop(
-                processor, LINKS_GATHER_MICROS_PER_SEAT * seats, Integer.MAX_VALUE, LINK_WAKE_UPS, this::handOver);
+                processor,
+                Math.round(LINKS_GATHER_MICROS_PER_SEAT * seats * machine.scale()),
+                Integer.MAX_VALUE,
+                LINK_WAKE_UPS,
+                this::handOver);
     }
 
     void send(int peer, Message message) {
-        loop.charge(Costs.MESSAGE);
+        loop.charge(Costs.MESSAGE * machine.scale());
         chargePacket(sentMillis, peer);
-        tunnel.pass(message.wireBytes(), () -> machine.port().send(peer, message));
+        passTunnel(message.wireBytes(), () -> machine.port().send(peer, message));
     }
 
-    void receive(int peer, Message message, Consumer<Message> then) {
+    /** @param then is also told how many milliseconds the message has waited for the replica's thread */
+    void receive(int peer, Message message, ObjLongConsumer<Message> then) {
         chargePacket(receivedMillis, peer);
-        tunnel.pass(message.wireBytes(), () -> read(message, then));
+        passTunnel(message.wireBytes(), () -> read(peer, message, then));
     }
 
     /** News of a link stays in order with its messages. */
-    void report(Runnable news) {
-        tunnel.pass(0, () -> pass(0, news));
+    void report(int peer, Runnable news) {
+        passTunnel(0, () -> pass(peer, 0, _ -> news.run()));
     }
 
-    private void read(Message message, Consumer<Message> then) {
+    /** A shared tunnel outlives this process, and runs on while it is frozen. */
+    private void passTunnel(long bytes, Runnable then) {
+        tunnel.pass(bytes, machine.host().isPresent() ? () -> processor.later(0, then) : then);
+    }
+
+    private void read(int peer, Message message, ObjLongConsumer<Message> then) {
+        double micros =
+                (Costs.MESSAGE + (message instanceof CompactEvent ? Costs.EVENT_SIGNATURE : 0)) * machine.scale();
         if (message instanceof CompactEvent event && event.omitsKeys()) {
             pass(
-                    Costs.MESSAGE + Costs.EVENT_SIGNATURE + event.payload().count() * Costs.KEY_LOOKUP,
-                    () -> withKeys(event).ifPresent(then));
-            return;
+                    peer,
+                    micros + event.payload().count() * Costs.KEY_LOOKUP,
+                    waitedMillis -> withKeys(event).ifPresent(whole -> then.accept(whole, waitedMillis)));
+        } else {
+            pass(peer, micros, waitedMillis -> then.accept(message, waitedMillis));
         }
-        pass(Costs.MESSAGE + (message instanceof CompactEvent ? Costs.EVENT_SIGNATURE : 0), () -> then.accept(message));
     }
 
     private Optional<Message> withKeys(CompactEvent sent) {
@@ -103,19 +124,24 @@ final class LinksThread {
     private void chargePacket(long[] lastMillis, int peer) {
         if (lastMillis[peer] != machine.nowMillis()) {
             lastMillis[peer] = machine.nowMillis();
-            processor.passPacket();
+            processor.passPackets(machine.scale());
         }
     }
 
-    private void pass(double workMicros, Runnable input) {
+    private void pass(int peer, double workMicros, LongConsumer input) {
         loop.post(() -> {
             loop.charge(workMicros);
-            read.add(input);
+            read.add(new Input(peer, input));
         });
     }
 
     private void handOver() {
-        read.forEach(replicaThread::post);
+        long postedMillis = machine.nowMillis();
+        for (Input input : read) {
+            replicaThread.post(
+                    machine.host().isPresent() ? input.peer : ReplicaInputs.OWN,
+                    () -> input.afterMillis.accept(machine.nowMillis() - postedMillis));
+        }
         read.clear();
     }
 }

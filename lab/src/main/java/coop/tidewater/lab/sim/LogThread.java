@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.sim.cpu.Niceness;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.store.NodeLog;
 import coop.tidewater.protocol.event.Event;
@@ -61,8 +62,8 @@ final class LogThread {
         writing = queued;
         queued = new ArrayList<>();
         processor.spend(
-                writing.size() * Costs.LOG_APPEND,
-                false,
+                writing.size() * Costs.LOG_APPEND * machine.scale(),
+                Niceness.GRAPH,
                 () -> processor.later(
                         costs.syncMicros(machine.random())
                                 + machine.limits().syncDelayMicros()

@@ -3,6 +3,7 @@ package coop.tidewater.lab.sim;
 import coop.tidewater.lab.check.Promise;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.cpu.Contention;
+import coop.tidewater.lab.sim.cpu.SharedHost;
 import coop.tidewater.lab.sim.net.Port;
 import coop.tidewater.lab.sim.store.NodeLedger;
 import coop.tidewater.lab.sim.store.NodeLog;
@@ -43,6 +44,8 @@ final class Machine implements Clock {
     private final HostLimits limits = new HostLimits();
     private final int id;
     private final Actor actor;
+    private final Optional<SharedHost> host;
+    private final double scale;
     private final SplittableRandom random;
     private final Port port;
     private final double slowness;
@@ -80,25 +83,50 @@ final class Machine implements Clock {
     private long clockOffsetMillis;
     private LongUnaryOperator clockErrorMillis = _ -> 0;
 
-    Machine(World world, int id, Actor actor, SplittableRandom random, NodeLog log, NodeLedger ledger) {
-        this(world, StandInSigner.seatOf(id), actor, random, world.network().plug(actor, random.split()), log, ledger);
+    Machine(
+            World world,
+            int id,
+            Actor actor,
+            Optional<SharedHost> host,
+            SplittableRandom random,
+            NodeLog log,
+            NodeLedger ledger) {
+        this(
+                world,
+                StandInSigner.seatOf(id),
+                actor,
+                host,
+                random,
+                world.network().plug(actor, random.split()),
+                log,
+                ledger);
     }
 
     private Machine(
-            World world, Seat seat, Actor actor, SplittableRandom random, Port port, NodeLog log, NodeLedger ledger) {
+            World world,
+            Seat seat,
+            Actor actor,
+            Optional<SharedHost> host,
+            SplittableRandom random,
+            Port port,
+            NodeLog log,
+            NodeLedger ledger) {
         this.seat = seat;
         this.world = world;
         this.id = seat.id();
         this.actor = actor;
+        this.host = host;
+        this.scale = world.plan().costs().hosts().scale(world.plan().nodes());
         this.random = random;
         this.port = port;
         this.log = log;
         this.ledger = ledger;
         this.sendMonitor = new SendMonitor(world.monitor(), id, world.plan().nodes(), this::forkedUnawares);
         Noise noise = world.plan().costs().noise();
-        slowness = noise.drawSlowness(random);
+        slowness = host.map(SharedHost::slowness).orElseGet(() -> noise.drawSlowness(random));
         clockOffsetMillis = noise.drawSkewMillis(random);
-        contention = world.plan().costs().hosts().drawContention(random);
+        contention = host.map(SharedHost::contention)
+                .orElseGet(() -> world.plan().costs().hosts().drawContention(random));
     }
 
     void start() {
@@ -112,7 +140,10 @@ final class Machine implements Clock {
 
     /** As {@link #start}, but after the time that a real process takes to load its state. */
     void restart() {
-        long delayMicros = Math.round(world.plan().costs().noise().restartMicros() * slowness);
+        double bootMicros = host.isPresent()
+                ? ColdStart.BOOT_MICROS / (1 - contention.stolenShare())
+                : (double) world.plan().costs().noise().restartMicros();
+        long delayMicros = Math.round(bootMicros * slowness);
         if (delayMicros == 0) {
             start();
             return;
@@ -179,7 +210,7 @@ final class Machine implements Clock {
 
     /** A second machine with this one's keys, a copy of its disk, and the use of its port. */
     Machine twin() {
-        return new Machine(world, seat, actor, random.split(), port, log.copy(), ledger.copy());
+        return new Machine(world, seat, actor, host, random.split(), port, log.copy(), ledger.copy());
     }
 
     void startBesideTwin(int nodes) {
@@ -419,6 +450,15 @@ final class Machine implements Clock {
     /** The stages of those waits that its processes have timed. */
     List<Map<StageTimer.Stage, Long>> timedWaits() {
         return timedWaits;
+    }
+
+    Optional<SharedHost> host() {
+        return host;
+    }
+
+    /** See {@link Hosting#scale}. */
+    double scale() {
+        return scale;
     }
 
     double slowness() {

@@ -19,6 +19,7 @@ final class RunRecorder {
      * @param lowestHeight and {@code highestHeight} span the certified blocks of the nodes that are running
      * @param eventsHeld by the honest node that holds most, those that wait for parents included
      * @param receipts in all so far
+     * @param replicaWorkMillis of the median running replica's thread, so far
      */
     record Second(
             int second,
@@ -29,7 +30,9 @@ final class RunRecorder {
             long highestHeight,
             int eventsHeld,
             long receipts,
-            long open) {}
+            long open,
+            long replicaWorkMillis,
+            List<Laggard> laggards) {}
 
     /** Running totals, at one moment. Lists are by node. */
     record Meters(
@@ -120,9 +123,20 @@ final class RunRecorder {
                     nodes.stream().mapToLong(Progress::certifiedHeight).max().orElse(0),
                     Math.max(0, held.getMax()),
                     receipts,
-                    world.clients().stream().mapToLong(Clients::requestsOpen).sum()));
+                    world.clients().stream().mapToLong(Clients::requestsOpen).sum(),
+                    medianReplicaWorkMillis(),
+                    Laggard.holdingUp(world)));
             observer.accept(seconds.getLast());
         }
+    }
+
+    private long medianReplicaWorkMillis() {
+        double[] micros = world.machines().stream()
+                .flatMap(machine -> machine.process().stream())
+                .mapToDouble(node -> node.replicaThread().workMicros())
+                .sorted()
+                .toArray();
+        return micros.length == 0 ? 0 : Math.round(micros[micros.length / 2] / Micros.PER_MILLI);
     }
 
     Recoveries recoveries() {

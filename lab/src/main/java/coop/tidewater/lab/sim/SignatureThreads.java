@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.sim.cpu.Niceness;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.cpu.ThreadPool;
 import coop.tidewater.protocol.block.BlockHeader;
@@ -32,9 +33,7 @@ final class SignatureThreads {
 
         @Override
         public double begin() {
-            return unbegun.remove(event.ref(), this)
-                    ? event.payload().count() * (Costs.ACTION_SIGNATURE + Costs.ACTION_PARSING)
-                    : ThreadPool.CANCELLED;
+            return unbegun.remove(event.ref(), this) ? event.payload().count() * checkMicros : ThreadPool.CANCELLED;
         }
 
         @Override
@@ -44,11 +43,13 @@ final class SignatureThreads {
     }
 
     private final ThreadPool pool;
+    private final double checkMicros;
     private final Map<EventRef, Check> unbegun = new HashMap<>();
     private final Queue<Check> ranked = new PriorityQueue<>(Comparator.comparingLong(check -> check.rank));
 
-    SignatureThreads(Processor processor) {
-        pool = new ThreadPool(processor, Processor.CORES - 1, true);
+    SignatureThreads(Processor processor, Costs costs) {
+        checkMicros = costs.checkingAnAction();
+        pool = new ThreadPool(processor, Processor.CORES - 1, Niceness.HUMBLE);
     }
 
     void check(Event event, long rank, Runnable checked) {

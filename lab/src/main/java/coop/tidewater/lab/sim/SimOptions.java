@@ -34,10 +34,10 @@ final class SimOptions {
     // limits and earlier reports are for quiet hosts. Turn it on to foresee a run on real machines. Journal 586.
     @Option(
             names = "--hosts",
-            paramLabel = "quiet|busy|throttled",
-            description =
-                    "Whether each node has its cores to itself (the default), or shares a host that"
-                            + " stalls it now and then, and starves a few, or one that takes much of its processor in short slices.")
+            paramLabel = "quiet|busy|throttled|shared",
+            description = "Whether each node has its cores to itself (the default), or shares a host that"
+                    + " stalls it now and then, and starves a few, or one that takes much of its processor in short slices,"
+                    + " or such a host with two nodes on it, each with the work of one among 300.")
     Hosting hosts = Hosting.QUIET;
 
     // Shows the protocol's own wait, apart from the machines'. That gain was not measured by itself. It is off because

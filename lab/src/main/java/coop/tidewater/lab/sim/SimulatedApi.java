@@ -1,6 +1,7 @@
 package coop.tidewater.lab.sim;
 
 import coop.tidewater.lab.sim.cpu.EventLoop;
+import coop.tidewater.lab.sim.cpu.Niceness;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.cpu.ThreadPool;
 import coop.tidewater.lab.sim.store.ActionStatus;
@@ -134,9 +135,9 @@ final class SimulatedApi {
             StageTimer stages) {
         this.world = world;
         this.machine = machine;
-        this.apiThread = new ThreadPool(processor, 1, false);
-        this.intakeThreads = new ThreadPool(processor, Processor.CORES / 2, false);
-        this.handshakeThreads = new ThreadPool(processor, Processor.CORES / 2, true);
+        this.apiThread = new ThreadPool(processor, 1, Niceness.NORMAL);
+        this.intakeThreads = new ThreadPool(processor, Processor.CORES / 2, Niceness.NORMAL);
+        this.handshakeThreads = new ThreadPool(processor, Processor.CORES / 2, Niceness.HUMBLE);
         this.replicaThread = replicaThread;
         this.replica = replica;
         this.stages = stages;

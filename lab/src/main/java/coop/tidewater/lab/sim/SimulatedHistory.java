@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim;
 
+import coop.tidewater.lab.sim.cpu.Niceness;
 import coop.tidewater.lab.sim.cpu.Processor;
 import coop.tidewater.lab.sim.cpu.ThreadPool;
 import coop.tidewater.lab.sim.time.Micros;
@@ -69,7 +70,7 @@ final class SimulatedHistory implements HistoryEffects {
         this.machine = machine;
         this.processor = processor;
         this.toReplica = toReplica;
-        this.coder = new ThreadPool(processor, 1, true);
+        this.coder = new ThreadPool(processor, 1, Niceness.HUMBLE);
         this.reconciler = new Reconciler(
                 machine.id(),
                 state,

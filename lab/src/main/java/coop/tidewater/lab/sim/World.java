@@ -55,12 +55,14 @@ final class World {
         for (int crowd = 0; crowd < crowdCount; crowd++) {
             crowds.add(new SimulatedClients(this, new Share(crowd, crowdCount), scheduler.newActor()));
         }
+        List<Place> places = Place.forAll(plan, scheduler);
         for (int node = 0; node < plan.nodes(); node++) {
             NodeLog log = initialState.logs().apply(random.split());
             machines.add(new Machine(
                     this,
                     node,
-                    scheduler.newActor(),
+                    places.get(node).actor(),
+                    places.get(node).host(),
                     random.split(),
                     log,
                     initialState.ledger().apply(random.split())));

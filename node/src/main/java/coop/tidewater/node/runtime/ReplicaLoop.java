@@ -255,8 +255,12 @@ public final class ReplicaLoop implements Mesh.Listener {
 
     /** The rounds of such gossip are over, and come more cheaply as blocks. If they are not, it is fetched like what a broken link has lost. */
     public boolean isStale(Message message, long waitedMillis) {
+        return isStale(message, waitedMillis, inputs.size());
+    }
+
+    public static boolean isStale(Message message, long waitedMillis, int backlog) {
         return waitedMillis > STUCK_MILLIS
-                && inputs.size() >= SHED_FROM_INPUTS
+                && backlog >= SHED_FROM_INPUTS
                 && switch (message) {
                     case CompactEvent _, Vouch _, Message.Inventory _, Message.Pull _, Message.ReferredPull _ -> true;
                     default -> false;

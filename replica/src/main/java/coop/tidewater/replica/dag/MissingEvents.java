@@ -125,6 +125,7 @@ final class MissingEvents {
         missing.dependents.add(dependent);
         dependent.awaited.add(missing);
         dependent.missing++;
+        counters.add(Mark.PARENTS_AWAITED);
         if (Slot.creatorOf(request.packedSlot()) == dependent.ref().creator()
                 && peers.quorum().isAwaited()
                 && !tips.isWithinReach(request.round())
@@ -268,6 +269,7 @@ final class MissingEvents {
     /** The event is in the buffer and has begun to wait, for the first time or for other parents than before. */
     void arrived(BufferedEvent event) {
         chains.sawAnEventArrive();
+        counters.add(Mark.EVENTS_BUFFERED);
         for (MissingEvent missing : metBy(event.ref())) {
             if (copyOf(missing) != null) {
                 barred.remove(missing);
@@ -410,6 +412,7 @@ final class MissingEvents {
             takeHoldersBack();
         }
         for (MissingEvent missing : rota.next()) {
+            counters.add(Mark.WAITS_REVIEWED);
             BufferedEvent copy = copyOf(missing);
             if (missing.hasLostADependent) {
                 missing.hasLostADependent = false;

@@ -72,6 +72,7 @@ final class ParentResolver {
         CompactEvent compact = child.event;
         Event whole = compact.wholeEvent();
         var parents = new EventRef[compact.parentCount()];
+        counters.add(Mark.PARENTS_LOOKED_UP, parents.length);
         long floor = graph.floor();
         boolean areAllKnown = true;
         int absent = 0;
@@ -137,6 +138,7 @@ final class ParentResolver {
         int looks = awaitsOnlyItsSelfParent(child, held) ? 1 : held.length;
         boolean areOnTheirWay =
                 !child.isOutOfTurn && (looks < held.length || countUnheardOf(child, held) > roster.tolerated());
+        counters.add(Mark.PARENTS_LOOKED_UP, 2L * looks);
         int seenTo = 0;
         // The self-parent, and then from a place of its own, so that every event has children that wait for it.
         int others = held.length - 1;
@@ -305,6 +307,7 @@ final class ParentResolver {
      */
     void reviewSome() {
         for (BufferedEvent event : buffered.next()) {
+            counters.add(Mark.WAITS_REVIEWED);
             if (event.sender == BufferedEvent.FROM_LOG) {
                 continue;
             }

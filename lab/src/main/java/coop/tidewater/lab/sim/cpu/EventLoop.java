@@ -1,7 +1,8 @@
 package coop.tidewater.lab.sim.cpu;
 
 import coop.tidewater.lab.sim.time.Micros;
-import java.util.ArrayDeque;
+import coop.tidewater.node.runtime.ReplicaInputs;
+import java.util.function.DoubleSupplier;
 
 /**
  * One thread that works in turns: it handles the inputs that have gathered, spends the time that they were charged,
@@ -13,12 +14,14 @@ public final class EventLoop {
     private final int maxInputsPerTurn;
     private final int wakeUps;
     private final Runnable afterTurn;
-    private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
+    private final ReplicaInputs<Runnable> inputs = new ReplicaInputs<>();
+    private DoubleSupplier countedMicros = () -> 0;
     private boolean isTurnSet;
     private long lastTurnMicros = Long.MIN_VALUE / 2;
     private long timerMicros = Micros.NEVER;
     private double owedMicros;
     private long busyMicros;
+    private double workMicros;
 
     /**
      * @param gatherMicros the least time from one turn's start to the next, unless inputs were left waiting
@@ -33,12 +36,26 @@ public final class EventLoop {
     }
 
     public void post(Runnable input) {
-        inputs.add(input);
+        post(ReplicaInputs.OWN, input);
+    }
+
+    /** Sources take turns, as on the real replica's thread. */
+    public void post(int source, Runnable input) {
+        inputs.add(source, input);
         wake();
     }
 
-    public void charge(double workMicros) {
-        owedMicros += workMicros;
+    public int backlog() {
+        return inputs.size();
+    }
+
+    /** Asked once in each turn, for the work since the last. */
+    public void chargeAlso(DoubleSupplier micros) {
+        countedMicros = micros;
+    }
+
+    public void charge(double micros) {
+        owedMicros += micros;
     }
 
     /** There will be a turn at about that time, or sooner. */
@@ -59,6 +76,11 @@ public final class EventLoop {
         return busyMicros;
     }
 
+    /** On the reference processor. */
+    public double workMicros() {
+        return workMicros;
+    }
+
     private void wake() {
         if (!isTurnSet) {
             isTurnSet = true;
@@ -69,10 +91,12 @@ public final class EventLoop {
 
     private void beginTurn() {
         lastTurnMicros = processor.nowMicros();
-        for (int taken = 0; taken < maxInputsPerTurn && !inputs.isEmpty(); taken++) {
-            inputs.remove().run();
+        for (int taken = 0; taken < maxInputsPerTurn && inputs.poll() instanceof Runnable input; taken++) {
+            input.run();
         }
-        processor.spend(owedMicros, false, this::endTurn);
+        owedMicros += countedMicros.getAsDouble();
+        workMicros += owedMicros;
+        processor.spend(owedMicros, Niceness.GRAPH, this::endTurn);
         owedMicros = 0;
     }
 

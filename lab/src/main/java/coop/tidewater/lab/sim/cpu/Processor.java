@@ -5,10 +5,11 @@ import coop.tidewater.lab.sim.time.ScheduledTask;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cores of one running process. While more threads want a core than there are, all of them slow down, and the
- * background ones first. A piece of work keeps the speed at which it began.
+ * background ones first. A piece of work keeps the speed at which it began, but on a {@link SharedHost} only for a slice.
  */
 public final class Processor {
     public static final int CORES = 4;
@@ -17,13 +18,17 @@ public final class Processor {
     private static final double LEAST_BACKGROUND_SHARE = 0.1;
 
     private static final long LOAD_PERIOD_MICROS = 200_000;
+    private static final double SLICE_MICROS = 10_000;
+    private static final Niceness[] BY_URGENCY = Niceness.values();
 
     /**
      * The garbage collector's. Allocation follows work, so an idle process is never stopped.
      *
      * @param workMicros how much work passes between two pauses
      */
-    public record Pauses(LongSupplier workMicros, LongSupplier lengthMicros) {}
+    public record Pauses(LongSupplier workMicros, LongSupplier lengthMicros) {
+        static final Pauses NONE = new Pauses(() -> Long.MAX_VALUE, () -> 0);
+    }
 
     private final Actor actor;
     private final double slowness;
@@ -35,8 +40,10 @@ public final class Processor {
     private double load;
     private double kernelMicros;
     private boolean isAlive = true;
-    private int foregroundThreads;
-    private int backgroundThreads;
+    private @Nullable SharedHost host;
+    private double coldness = 1;
+    private final int[] threadsByNiceness = new int[BY_URGENCY.length];
+    private int threads;
     private double busyMicros;
     private double workUntilPauseMicros;
     private long pauseEndMicros;
@@ -64,6 +71,22 @@ public final class Processor {
         }
     }
 
+    /** In place of {@link #suffer}. */
+    public void runOn(SharedHost shared) {
+        host = shared;
+        wakeUpMicros = shared::drawWakeUpMicros;
+        shared.add(this);
+    }
+
+    /** Work takes so many times as long, since its code is not yet compiled. */
+    public void setColdness(double coldness) {
+        this.coldness = coldness;
+    }
+
+    int runningThreads() {
+        return actor.isFrozen() ? 0 : threads;
+    }
+
     /** Its threads share so many cores evenly, where a real quota would stop and start them. */
     public void holdTo(DoubleSupplier allowedCores) {
         this.allowedCores = allowedCores;
@@ -83,8 +106,11 @@ public final class Processor {
         });
     }
 
-    public void passPacket() {
-        kernelMicros += contention.packetMicros() * slowness;
+    public void passPackets(double count) {
+        if (host != null) {
+            host.passPackets(count);
+        }
+        kernelMicros += count * contention.packetMicros() * slowness;
     }
 
     /** How long so many threads wait for a core, if each wakes the next. */
@@ -118,25 +144,57 @@ public final class Processor {
     }
 
     /** One thread works for as long as this would take on the reference processor, and then goes on. */
-    public void spend(double workMicros, boolean isBackground, Runnable then) {
-        count(isBackground, 1);
+    public void spend(double workMicros, Niceness niceness, Runnable then) {
+        count(niceness, 1);
+        if (host == null) {
+            work(workMicros, ownShare(niceness == Niceness.HUMBLE), niceness, then);
+            return;
+        }
+        double sliceMicros = Math.min(workMicros, SLICE_MICROS);
+        host.worked(sliceMicros * coldness * slowness);
+        work(
+                sliceMicros * coldness,
+                shareOn(host, niceness),
+                niceness,
+                workMicros > sliceMicros ? () -> spend(workMicros - sliceMicros, niceness, then) : then);
+    }
+
+    /** The process's cores go to its threads by their weights, but no more than one to each. */
+    private double shareOn(SharedHost shared, Niceness wanted) {
+        double cores = Math.min(shared.coresFor(this), cores() < CORES ? cores() : Double.MAX_VALUE);
+        double weights = 0;
+        for (Niceness niceness : BY_URGENCY) {
+            weights += (double) niceness.weight * threadsByNiceness[niceness.ordinal()];
+        }
+        double share = 1;
+        for (int rank = 0; rank <= wanted.ordinal(); rank++) {
+            share = Math.min(1, cores * BY_URGENCY[rank].weight / weights);
+            cores -= share * threadsByNiceness[rank];
+            weights -= (double) BY_URGENCY[rank].weight * threadsByNiceness[rank];
+        }
+        return Math.min(share, shared.topSpeed());
+    }
+
+    private double ownShare(boolean isBackground) {
+        int backgroundThreads = threadsByNiceness[Niceness.HUMBLE.ordinal()];
+        int foregroundThreads = threads - backgroundThreads;
         double cores = cores();
         double freeCores = Math.max(cores / 2, cores - kernelCores);
-        double share = isBackground
+        return isBackground
                 ? Math.clamp(
                         (freeCores - foregroundThreads) / backgroundThreads, LEAST_BACKGROUND_SHARE * cores / CORES, 1)
                 : Math.min(1, freeCores / foregroundThreads);
-        account(workMicros);
-        long endMicros = Math.max(nowMicros(), pauseEndMicros) + (long) Math.ceil(workMicros * slowness / share);
-        actor.at(endMicros, new Work(isBackground, then));
     }
 
-    private void count(boolean isBackground, int threads) {
-        if (isBackground) {
-            backgroundThreads += threads;
-        } else {
-            foregroundThreads += threads;
-        }
+    private void work(double workMicros, double share, Niceness niceness, Runnable then) {
+        account(workMicros);
+        long endMicros = Math.max(nowMicros(), pauseEndMicros) + (long) Math.ceil(workMicros * slowness / share);
+        actor.at(endMicros, new Work(niceness, then));
+    }
+
+    private void count(Niceness niceness, int more) {
+        threadsByNiceness[niceness.ordinal()] += more;
+        threads += more;
     }
 
     private void account(double workMicros) {
@@ -144,7 +202,15 @@ public final class Processor {
         workUntilPauseMicros -= workMicros;
         if (workUntilPauseMicros <= 0) {
             workUntilPauseMicros = (double) pauses.workMicros().getAsLong();
-            pause(Math.round(pauses.lengthMicros().getAsLong() * slowness));
+            // A collection ends with its slowest thread, and a host stalls each by itself.
+            double keptShare = host == null ? 1 : 1 - host.contention().stolenShare();
+            pause(Math.round(pauses.lengthMicros().getAsLong() * slowness / keptShare));
+        }
+    }
+
+    void stall(long lengthMicros) {
+        if (!actor.isFrozen()) {
+            pause(lengthMicros);
         }
     }
 
@@ -161,15 +227,18 @@ public final class Processor {
     /** No timer fires from now on, and no work ends. */
     public void kill() {
         isAlive = false;
+        if (host != null) {
+            host.remove(this);
+        }
     }
 
     private final class Work extends ScheduledTask {
-        private final boolean isBackground;
+        private final Niceness niceness;
         private final Runnable then;
         private long knownPausedMicros = pausedMicros;
 
-        Work(boolean isBackground, Runnable then) {
-            this.isBackground = isBackground;
+        Work(Niceness niceness, Runnable then) {
+            this.niceness = niceness;
             this.then = then;
         }
 
@@ -180,7 +249,7 @@ public final class Processor {
                 knownPausedMicros = pausedMicros;
                 actor.at(nowMicros() + delayMicros, this);
             } else if (isAlive) {
-                count(isBackground, -1);
+                count(niceness, -1);
                 then.run();
             }
         }

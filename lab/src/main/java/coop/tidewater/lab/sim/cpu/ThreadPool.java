@@ -34,17 +34,17 @@ public final class ThreadPool {
     }
 
     private final Processor processor;
-    private final boolean isBackground;
+    private final Niceness niceness;
     private final PriorityQueue<Queued> queue = new PriorityQueue<>();
     private int idleThreads;
     private long jobsQueued;
     private double owedMicros;
     private LongSupplier restMicros = () -> 0;
 
-    public ThreadPool(Processor processor, int threads, boolean isBackground) {
+    public ThreadPool(Processor processor, int threads, Niceness niceness) {
         this.processor = processor;
         this.idleThreads = threads;
-        this.isBackground = isBackground;
+        this.niceness = niceness;
     }
 
     public void run(long rank, double workMicros, Runnable then) {
@@ -66,6 +66,12 @@ public final class ThreadPool {
         restMicros = micros;
     }
 
+    /** One of its threads does nothing until the answer is run. */
+    public Runnable holdAThread() {
+        idleThreads--;
+        return this::freeAThread;
+    }
+
     private void freeAThread() {
         idleThreads++;
         beginJobs();
@@ -77,7 +83,7 @@ public final class ThreadPool {
             double workMicros = job.begin();
             if (workMicros != CANCELLED) {
                 idleThreads--;
-                processor.spend(workMicros + owedMicros, isBackground, () -> {
+                processor.spend(workMicros + owedMicros, niceness, () -> {
                     job.end();
                     long micros = restMicros.getAsLong();
                     if (micros == 0) {

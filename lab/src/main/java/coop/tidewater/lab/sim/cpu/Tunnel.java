@@ -8,10 +8,15 @@ public final class Tunnel {
     private final ThreadPool thread;
     private final double byteMicros;
     private int queued;
+    private long queuedBytes;
 
     public Tunnel(Processor processor, double byteMicros) {
-        this.thread = new ThreadPool(processor, 1, false);
+        this.thread = new ThreadPool(processor, 1, Niceness.NORMAL);
         this.byteMicros = byteMicros;
+    }
+
+    public long queuedBytes() {
+        return queuedBytes;
     }
 
     public void pass(long bytes, Runnable then) {
@@ -20,8 +25,10 @@ public final class Tunnel {
             return;
         }
         queued++;
+        queuedBytes += bytes;
         thread.run(0, (double) bytes * byteMicros, () -> {
             queued--;
+            queuedBytes -= bytes;
             then.run();
         });
     }

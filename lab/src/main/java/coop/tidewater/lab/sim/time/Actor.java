@@ -1,5 +1,6 @@
 package coop.tidewater.lab.sim.time;
 
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,33 @@ public final class Actor {
             task.run();
         }
         nowMicros = endMicros;
+    }
+
+    /** For actors that share a machine, and so may touch each other: their tasks run in one order, by one clock. */
+    static void runTogether(List<Actor> actors, long endMicros) {
+        actors.forEach(Actor::readMail);
+        while (earliest(actors, endMicros) instanceof Actor next) {
+            ScheduledTask task = next.tasks.remove();
+            for (Actor actor : actors) {
+                actor.nowMicros = Math.max(actor.nowMicros, task.dueMicros);
+            }
+            task.run();
+        }
+        actors.forEach(actor -> actor.nowMicros = endMicros);
+    }
+
+    private static @Nullable Actor earliest(List<Actor> actors, long endMicros) {
+        Actor earliest = null;
+        long earliestMicros = endMicros;
+        for (Actor actor : actors) {
+            if (!actor.isFrozen
+                    && actor.tasks.peek() instanceof ScheduledTask task
+                    && task.dueMicros < earliestMicros) {
+                earliest = actor;
+                earliestMicros = task.dueMicros;
+            }
+        }
+        return earliest;
     }
 
     /** Mail posted in this same window is not due in it, so it makes no difference whether it is read yet. */

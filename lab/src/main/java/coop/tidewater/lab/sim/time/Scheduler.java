@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
  * Runs all actors forward, one window at a time. A window is no longer than the shortest delay between two actors, so
@@ -14,10 +15,11 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class Scheduler implements AutoCloseable {
     private final long windowMicros;
-    private final List<Actor> actors = new ArrayList<>();
+    private final List<List<Actor>> groups = new ArrayList<>();
     private final int threads;
     private final ExecutorService helpers = Executors.newCachedThreadPool();
     private long nowMicros;
+    private int actors;
 
     public Scheduler(long windowMicros, int threads) {
         this.windowMicros = windowMicros;
@@ -25,8 +27,15 @@ public final class Scheduler implements AutoCloseable {
     }
 
     public Actor newActor() {
-        actors.add(new Actor(actors.size(), windowMicros));
-        return actors.getLast();
+        return newGroup(1).getFirst();
+    }
+
+    /** Actors that may touch each other at any time. */
+    public List<Actor> newGroup(int size) {
+        groups.add(Stream.generate(() -> new Actor(actors++, windowMicros))
+                .limit(size)
+                .toList());
+        return groups.getLast();
     }
 
     public long nowMicros() {
@@ -38,18 +47,26 @@ public final class Scheduler implements AutoCloseable {
         while (nowMicros < endMicros) {
             nowMicros = Math.min(endMicros, nowMicros + windowMicros);
             if (threads == 1) {
-                actors.forEach(actor -> actor.runUntil(nowMicros));
+                groups.forEach(this::runWindow);
             } else {
                 shareWindow();
             }
         }
     }
 
+    private void runWindow(List<Actor> group) {
+        if (group.size() == 1) {
+            group.getFirst().runUntil(nowMicros);
+        } else {
+            Actor.runTogether(group, nowMicros);
+        }
+    }
+
     private void shareWindow() {
         var taken = new AtomicInteger();
         Runnable share = () -> {
-            for (int next = taken.getAndIncrement(); next < actors.size(); next = taken.getAndIncrement()) {
-                actors.get(next).runUntil(nowMicros);
+            for (int next = taken.getAndIncrement(); next < groups.size(); next = taken.getAndIncrement()) {
+                runWindow(groups.get(next));
             }
         };
         var shares = new CompletableFuture<?>[threads];

@@ -30,7 +30,7 @@ class ProcessorTest {
 
     @Test
     void aSlowMachineTakesLongerAndOneThreadTakesJobsByRank() {
-        var thread = new ThreadPool(new Processor(actor, 2, NO_PAUSES), 1, false);
+        var thread = new ThreadPool(new Processor(actor, 2, NO_PAUSES), 1, Niceness.NORMAL);
         thread.run(5, 100, note("first"));
         thread.run(5, 100, note("last"));
         thread.run(1, 100, note("urgent"));
@@ -42,8 +42,8 @@ class ProcessorTest {
     void aThrottledMachineSharesWhatItIsAllowed() {
         var processor = new Processor(actor, 1, NO_PAUSES);
         processor.holdTo(() -> 0.5);
-        processor.spend(100, false, note("alone"));
-        processor.spend(100, false, note("sharing"));
+        processor.spend(100, Niceness.NORMAL, note("alone"));
+        processor.spend(100, Niceness.NORMAL, note("sharing"));
 
         assertThat(play()).containsExactly("alone@200", "sharing@400");
     }
@@ -52,12 +52,12 @@ class ProcessorTest {
     void backgroundThreadsGetTheCoresThatAreLeft() {
         var processor = new Processor(actor, 1, NO_PAUSES);
         for (int thread = 1; thread < Processor.CORES; thread++) {
-            processor.spend(1_000, false, () -> {});
+            processor.spend(1_000, Niceness.NORMAL, () -> {});
         }
-        processor.spend(100, true, note("alone"));
-        processor.spend(100, true, note("sharing"));
-        processor.spend(100, false, note("foreground"));
-        processor.spend(100, true, note("starved"));
+        processor.spend(100, Niceness.HUMBLE, note("alone"));
+        processor.spend(100, Niceness.HUMBLE, note("sharing"));
+        processor.spend(100, Niceness.NORMAL, note("foreground"));
+        processor.spend(100, Niceness.HUMBLE, note("starved"));
 
         assertThat(play()).containsExactly("alone@100", "foreground@100", "sharing@200", "starved@1000");
     }
@@ -65,8 +65,8 @@ class ProcessorTest {
     @Test
     void aPauseHoldsUpWorkThatIsUnderWayAndWorkThatFollows() {
         var processor = new Processor(actor, 1, new Processor.Pauses(() -> 1_000, () -> 5_000));
-        processor.spend(900, false, note("before"));
-        processor.later(200, () -> processor.spend(100, false, note("cause")));
+        processor.spend(900, Niceness.NORMAL, note("before"));
+        processor.later(200, () -> processor.spend(100, Niceness.NORMAL, note("cause")));
 
         assertThat(play()).containsExactly("cause@5300", "before@5900");
     }
@@ -86,7 +86,7 @@ class ProcessorTest {
     @Test
     void nothingEndsAfterAKill() {
         var processor = new Processor(actor, 1, NO_PAUSES);
-        processor.spend(100, false, note("work"));
+        processor.spend(100, Niceness.NORMAL, note("work"));
         processor.later(100, note("timer"));
         processor.kill();
 
@@ -97,7 +97,7 @@ class ProcessorTest {
     void aBusyHostKeepsBackItsShareOfTheTime() {
         var processor = new Processor(actor, 1, NO_PAUSES);
         processor.suffer(new Contention(0.4, Contention.Stalls.LONG, 0, 0), new SplittableRandom(1));
-        var thread = new ThreadPool(processor, 1, false);
+        var thread = new ThreadPool(processor, 1, Niceness.NORMAL);
         for (int job = 0; job < 10_000; job++) {
             thread.run(0, 100_000, note("job"));
         }
