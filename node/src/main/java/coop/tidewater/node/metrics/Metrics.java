@@ -192,6 +192,14 @@ public record Metrics(PrometheusRegistry registry) {
     private void watchReplica(ReplicaLoop loop, Counters tally) {
         loop.stageMetrics().register(registry);
         registry.register(new SpanMetrics(tally.spans()));
+        CounterWithCallback.builder()
+                .name("commons_seat_awaited_seconds_total")
+                .help("How long this node's events have waited for that seat's, as their last source")
+                .labelNames("seat")
+                .callback(report -> tally.spans()
+                        .awaitedMillisBySeat()
+                        .forEach((seat, millis) -> report.call(millis / 1e3, seat.toString())))
+                .register(registry);
         gauge("commons_replica_backlog", "Inputs waiting for the replica", loop::backlog);
         progress(loop, "commons_epoch", "The roster's epoch", Progress::epoch);
         progress(loop, "commons_round", "The highest round in the graph", Progress::round);

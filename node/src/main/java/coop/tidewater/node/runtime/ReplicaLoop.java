@@ -19,6 +19,7 @@ import coop.tidewater.replica.host.AdmissionPolicy;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Progress;
+import coop.tidewater.replica.host.Spans.Span;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
 import coop.tidewater.replica.wire.Vouch;
@@ -232,6 +233,9 @@ public final class ReplicaLoop implements Mesh.Listener {
             }
             long waitedMillis = replicaClock.nowMillis() - postedMillis;
             lifecycle.heard(peer, waitedMillis);
+            if (message instanceof CompactEvent) {
+                replica.counters().spans().add(Span.INPUT_WAIT, waitedMillis);
+            }
             if (isStale(message, replicaClock.nowMillis() - postedMillis)) {
                 replica.counters().add(Mark.MESSAGES_SHED);
             } else {

@@ -43,7 +43,10 @@ final class Beat {
     /** For each creator, the least by which its events have arrived after the time that they state. */
     private final long[] offsetsMillis;
 
-    Beat(Roster roster) {
+    private final Lateness lateness;
+
+    Beat(Roster roster, Lateness lateness) {
+        this.lateness = lateness;
         this.rosterSize = roster.size();
         this.supermajority = roster.supermajority();
         this.offsetsMillis = new long[rosterSize];
@@ -69,6 +72,7 @@ final class Beat {
 
     /** @param madeMillis by this node's clock */
     void eventMade(int creator, long round, long madeMillis) {
+        lateness.eventMade(creator, madeMillis);
         Times known = byRound.computeIfAbsent(round, _ -> new Times(rosterSize));
         if (!known.creators.get(creator)) {
             known.creators.set(creator);

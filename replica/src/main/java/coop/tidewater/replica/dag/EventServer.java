@@ -1,6 +1,8 @@
 package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.NEEDED_SPARE_SHARE;
+import static coop.tidewater.replica.Tuning.SPARE_LINKS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
@@ -13,6 +15,7 @@ import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.peers.Peers;
+import coop.tidewater.replica.peers.Quorum;
 import coop.tidewater.replica.peers.SendQueue;
 import coop.tidewater.replica.peers.SendQueue.Lane;
 import coop.tidewater.replica.wire.CompactEvent;
@@ -78,7 +81,7 @@ public final class EventServer {
 
     /** Sends an event that the peer has not named, unless others can spare this node that. */
     boolean passOn(int peer, Event event) {
-        return toAskInstead(event.ref(), false).isEmpty() && send(peer, event, Kind.AFTER);
+        return toAskInstead(peer, event.ref(), false).isEmpty() && send(peer, event, Kind.AFTER);
     }
 
     public void serve(int peer, Message.Pull pull) {
@@ -115,7 +118,7 @@ public final class EventServer {
         } else if (request.kind() == Kind.BEFORE) {
             serveChainBefore(peer, graph.find(request.ref()));
         } else if (event != null && request.isMetBy(event.ref())) {
-            List<Integer> others = isReferred ? List.of() : toAskInstead(event.ref(), request.isExact());
+            List<Integer> others = isReferred ? List.of() : toAskInstead(peer, event.ref(), request.isExact());
             return others.isEmpty()
                     ? send(peer, event, request.kind())
                     : referrals.add(new Message.Referral(event.ref(), request.isExact(), others));
@@ -145,29 +148,35 @@ public final class EventServer {
     }
 
     /** None if this node should send the event itself. */
-    private List<Integer> toAskInstead(EventRef event, boolean isWhole) {
-        boolean isBusy = recipients.isLinkFull() || (canWait(event) && isLaneFull());
+    private List<Integer> toAskInstead(int peer, EventRef event, boolean isWhole) {
+        boolean isBusy = recipients.isLinkFull() || (canWait(peer, event) && isLaneFull(peer));
         return isBusy ? recipients.of(event, isWhole) : List.of();
     }
 
-    /** An event of a round that is long certified seldom holds up anybody but the one who asks. */
-    private boolean canWait(EventRef event) {
-        return event.round() < certifier.certifiedRound() - 1 && tips.roundAgeMillis() <= LATE_MILLIS;
+    /** An event of a round that is long certified holds up only the one who asks. A late round may be waiting for a voter that lacks a hoard. */
+    private boolean canWait(int peer, EventRef event) {
+        return event.round() < certifier.certifiedRound() - 1
+                && (tips.roundAgeMillis() <= LATE_MILLIS || !peers.quorum().isVoter(peer));
     }
 
-    private boolean isLaneFull() {
-        return sendQueue.waitingBytes(Lane.OLD_EVENTS) > sendQueue.spareBytesPerSecond() * SWEEP_MILLIS / 1000;
+    /** A node that has dropped out is back sooner than any that has just started, so a crowd of those must not take its place. */
+    private Lane laneOf(int peer) {
+        return peers.get(peer).hasPushed() ? Lane.OLD_EVENTS : Lane.RETURNS;
+    }
+
+    private boolean isLaneFull(int peer) {
+        return sendQueue.waitingBytes(laneOf(peer)) > sendQueue.spareBytesPerSecond() * SWEEP_MILLIS / 1000;
     }
 
     private boolean send(int peer, EventRef event, Message message, Kind asked) {
-        boolean canWait = canWait(event);
-        if ((canWait && isLaneFull())
+        boolean canWait = canWait(peer, event);
+        if ((canWait && isLaneFull(peer))
                 || !peers.isConnected(peer)
                 || !quota.take(peer, message.sizeBytes(), asked == Kind.AFTER)) {
             return false;
         }
         if (canWait) {
-            sendQueue.sendLater(Lane.OLD_EVENTS, peer, message);
+            sendQueue.sendLater(laneOf(peer), peer, message);
         } else {
             peers.send(peer, message);
             recipients.sent(peer, event, asked == Kind.EXACTLY || asked == Kind.PARENTS, message.sizeBytes());
@@ -177,6 +186,10 @@ public final class EventServer {
     }
 
     void sweep() {
+        Quorum quorum = peers.quorum();
+        // With too few voters for a round, it is those who catch up that everybody waits for.
+        boolean isPressed = !quorum.hasSpareSeats() && quorum.voters() >= roster.supermajority();
+        sendQueue.limitSpareShareTo(isPressed ? Math.max(NEEDED_SPARE_SHARE, SPARE_LINKS / quorum.voters()) : 1);
         quota.sweep();
         recipients.forgetBelow(graph.floor());
     }

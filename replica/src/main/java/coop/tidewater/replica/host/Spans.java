@@ -2,6 +2,9 @@ package coop.tidewater.replica.host;
 
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 
 /** Histograms of why rounds last as long as they do, and of an event's age at each stage. For metrics and the simulator's report alike. */
@@ -15,8 +18,17 @@ public final class Spans {
         QUORUM_WAIT,
         /** From the later of those two until the event was made: the thread was late, or sources were passed over. */
         STEP_DELAY,
+        /** The part of that after its first try. */
+        PASSED_OVER,
+        /** If the graph was waited for: how long after most others the last source was made. */
+        LAST_SOURCE_MADE,
+        /** And how long it then took to be admitted here. */
+        LAST_SOURCE_TRIP,
         /** What a peer's event took to come, beyond the quickest on its link. */
         TRIP_DELAY,
+
+        /** The part of that in this node's own queue of inputs. */
+        INPUT_WAIT,
 
         /** How long it then waited for its parents. */
         PARENT_WAIT,
@@ -41,6 +53,8 @@ public final class Spans {
     private final long[][] counts = new long[Span.values().length][BOUNDS_MILLIS.length + 1];
     private final long[] sumsMillis = new long[Span.values().length];
 
+    private final Map<Integer, Long> awaitedMillisBySeat = new ConcurrentHashMap<>();
+
     /** The buckets' upper bounds. One more bucket has none. */
     public static LongStream boundsMillis() {
         return Arrays.stream(BOUNDS_MILLIS);
@@ -51,6 +65,15 @@ public final class Spans {
         int place = Arrays.binarySearch(BOUNDS_MILLIS, millis);
         counts[span.ordinal()][place < 0 ? -place - 1 : place]++;
         sumsMillis[span.ordinal()] += Math.max(0, millis);
+    }
+
+    /** That seat's event was the last source, and came so long after the beat. */
+    public void awaited(int seat, long millis) {
+        awaitedMillisBySeat.merge(seat, millis, Long::sum);
+    }
+
+    public Map<Integer, Long> awaitedMillisBySeat() {
+        return new TreeMap<>(awaitedMillisBySeat);
     }
 
     public void add(Spans other, int times) {

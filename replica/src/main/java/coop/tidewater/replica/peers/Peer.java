@@ -65,6 +65,9 @@ public final class Peer {
     /** When it last sent an event of its own. */
     private long pushedMillis = Long.MIN_VALUE / 2;
 
+    /** Whether that was on its present link. */
+    boolean hasPushed;
+
     Peer(int id) {
         this.id = id;
     }
@@ -120,6 +123,11 @@ public final class Peer {
 
     public void pushed(long nowMillis) {
         pushedMillis = nowMillis;
+        hasPushed = true;
+    }
+
+    public boolean hasPushed() {
+        return hasPushed;
     }
 
     public long pushedMillis() {

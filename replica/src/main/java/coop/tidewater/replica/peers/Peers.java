@@ -132,6 +132,7 @@ public final class Peers {
         setHeight(peer, -1);
         isHonestHeightChecked = false;
         peer.hasNamedItsEpoch = false;
+        peer.hasPushed = false;
         peer.isForeign = false;
         peer.witness = Message.Witness.NO;
         peer.unechoedMillis = -1;

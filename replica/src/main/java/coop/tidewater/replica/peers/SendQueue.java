@@ -27,6 +27,8 @@ public final class SendQueue {
     /** What can wait. The lanes get equal bytes, so a flood in one does not starve the others. */
     public enum Lane {
         OLD_EVENTS,
+        /** The same, for peers that have made no event since they linked. */
+        RETURNS,
         BLOCKS,
         CHUNKS,
         PAGES,
@@ -66,6 +68,7 @@ public final class SendQueue {
     private double meanPushedBytes;
     private double wireBytesPerPayloadByte = 1;
     private long pushes;
+    private double mostSpareShare = 1;
 
     /** When the link will have sent the pushes that it has been given. */
     private double pushedUntilMillis;
@@ -186,8 +189,10 @@ public final class SendQueue {
 
     /** They are of no use to a peer once this node has left their epoch: it needs the blocks. */
     public void dropOldEvents() {
-        queueOf(Lane.OLD_EVENTS).messages.clear();
-        queueOf(Lane.OLD_EVENTS).bytes = 0;
+        for (Lane lane : List.of(Lane.OLD_EVENTS, Lane.RETURNS)) {
+            queueOf(lane).messages.clear();
+            queueOf(lane).bytes = 0;
+        }
     }
 
     /** Of the link, by all that was sent to peers at once. */
@@ -199,11 +204,16 @@ public final class SendQueue {
         return shareOf(clientBytes);
     }
 
+    /** Of the link, for all that can wait. */
+    public void limitSpareShareTo(double share) {
+        mostSpareShare = share;
+    }
+
     public double spareBytesPerSecond() {
         // A node with very many clients has those of a peer that is down, and is relieved only once that has caught up.
         double clientShare = Math.min(shareOf(clientBytes), (BUSY_LINK_SHARE - MIN_SPARE_SHARE) / 2);
         double usedShare = shareOf(urgentBytes) + clientShare;
-        return Math.max(MIN_SPARE_SHARE, BUSY_LINK_SHARE - usedShare)
+        return Math.clamp(BUSY_LINK_SHARE - usedShare, MIN_SPARE_SHARE, mostSpareShare)
                 * Math.max(MIN_SPARE_SHARE, link.share())
                 * link.configuredBytesPerSecond();
     }

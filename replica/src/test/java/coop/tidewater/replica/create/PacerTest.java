@@ -21,6 +21,7 @@ import coop.tidewater.replica.host.Pace;
 import coop.tidewater.replica.host.Tempo;
 import coop.tidewater.replica.wire.CompactEvent;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,7 +86,7 @@ class PacerTest {
         assertThat(isDue()).isFalse();
 
         node.pass(pace.eventMillis());
-        pacer.admitted(0);
+        pacer.admitted(graph.eventsOf(0).getFirst().ref());
 
         assertThat(isDue()).isTrue();
     }
@@ -96,6 +97,20 @@ class PacerTest {
         assertThat(lateMillisAfterRounds(12, node.roster.supermajority(), false))
                 .isZero();
         assertThat(lateMillisAfterRounds(24, node.roster.supermajority(), true)).isGreaterThan(tempo.roundMillis());
+    }
+
+    @Test
+    void itReportsWhichSeatItsEventWaitedFor() {
+        int last = node.roster.supermajority() - 1;
+        read(0, last, 0);
+        pacer.made(new Slot(0, 0, 0));
+        node.pass(pace.eventMillis() + 70);
+        readOne(new Slot(last, 0, 0), node.nowMillis());
+
+        assertThat(isDue()).isTrue();
+        pacer.made(new Slot(0, 1, 0));
+
+        assertThat(node.counters.spans().awaitedMillisBySeat()).containsExactly(Map.entry(last, 70L));
     }
 
     private double lateMillisAfterRounds(long first, int creators, boolean isCountersigning) {
@@ -143,6 +158,6 @@ class PacerTest {
         pacer.arrived(CompactEvent.bare(event), 0);
         graph.add(event);
         node.peers.quorum().admitted(event.ref());
-        pacer.admitted(slot.round());
+        pacer.admitted(event.ref());
     }
 }
