@@ -23,6 +23,7 @@ const FAILURES_BEFORE_BACKOFF = 3;
 const FIRST_BACKOFF_MILLIS = 50;
 const MOST_BACKOFF_DOUBLINGS = 5;
 const MOST_STALL_DOUBLINGS = 3;
+const MOST_SILENCE_MILLIS = 5_000;
 const LEAST_RETRY_MILLIS = 500;
 const SCALE = 16;
 
@@ -363,7 +364,8 @@ export class Failover implements Itinerary {
   }
 
   #open(node: number, now: number): number {
-    const patience = floor((this.policy.acknowledgementMillis(node, now) * (2 + this.#silences ** 2)) / 2);
+    const usual = this.policy.acknowledgementMillis(node, now);
+    const patience = max(usual, min(floor((usual * (2 + this.#silences ** 2)) / 2), MOST_SILENCE_MILLIS));
     // One that was long open while others kept failing must not take all turns until it has been asked as often.
     const count = max((this.#attempts.get(node)?.count ?? 0) + 1, this.#mostAsked);
     this.#mostAsked = count;

@@ -25,6 +25,13 @@ test("the failover policy decides as the Java library's does", () => {
   }
 });
 
+test("a read gets past fifteen silent nodes in a minute", () => {
+  const request = new FailoverPolicy(300, 0, LEAST_PATIENCE_MILLIS, 1).begin("read", 0);
+  const asked: number[] = [];
+  for (let now = 0; now < 60_000; now = request.dueAt()) asked.push(...request.poll(now));
+  assert.ok(asked.length > 15 && asked.length <= 20, `asked ${asked.length}`);
+});
+
 test("a node that kept failing while the others stalled soon gets its turn again", () => {
   const request = new FailoverPolicy(4, 4, LEAST_PATIENCE_MILLIS, 1).begin("action", 0, 0);
   let now = 0;

@@ -40,6 +40,12 @@ public final class Failover implements Itinerary {
     private static final int MOST_BACKOFF_DOUBLINGS = 5;
     private static final int MOST_STALL_DOUBLINGS = 3;
 
+    /**
+     * Silences buy a node no more time than this. When half of the nodes have lost power, one request in a few thousand meets a dozen of
+     * them in a row. A slower link loses nothing, since the earlier attempts stay open.
+     */
+    private static final long MOST_SILENCE_MILLIS = 5_000;
+
     /** The least pause before a node that has failed is asked the same again. */
     private static final long LEAST_RETRY_MILLIS = 500;
 
@@ -287,7 +293,9 @@ public final class Failover implements Itinerary {
         attempt.isWrittenOff = false;
         attempt.sentMillis = nowMillis;
         // If nobody is heard, the device's own link may be slow or down, so each silence buys the next nodes more time.
-        attempt.untilMillis = nowMillis + policy.acknowledgementMillis(node, nowMillis) * (2 + silences * silences) / 2;
+        long usualMillis = policy.acknowledgementMillis(node, nowMillis);
+        long grownMillis = usualMillis * (2 + silences * silences) / 2;
+        attempt.untilMillis = nowMillis + Math.max(usualMillis, Math.min(grownMillis, MOST_SILENCE_MILLIS));
         return node;
     }
 

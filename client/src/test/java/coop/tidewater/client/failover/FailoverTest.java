@@ -78,6 +78,16 @@ class FailoverTest {
     }
 
     @Test
+    void aReadGetsPastFifteenSilentNodesInAMinute() {
+        request = new FailoverPolicy(300, 1).begin(Failover.Kind.READ, 0);
+        var asked = new ArrayList<Integer>();
+        for (long now = 0; now < 60_000; now = request.dueMillis()) {
+            asked.addAll(request.poll(now));
+        }
+        assertThat(asked).doesNotHaveDuplicates().hasSizeBetween(16, 20);
+    }
+
+    @Test
     void aNodeThatKeptFailingWhileTheOthersStalledSoonGetsItsTurnAgain() {
         request = new FailoverPolicy(4, 1).begin(Failover.Kind.ACTION, 0, 0);
         long now = 0;
