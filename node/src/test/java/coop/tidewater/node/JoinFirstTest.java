@@ -15,6 +15,7 @@ import coop.tidewater.protocol.Genesis;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.replica.Effects;
+import coop.tidewater.replica.wire.Message;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.ConnectException;
@@ -39,6 +40,7 @@ class JoinFirstTest {
     private final Semaphore loadsBegun = new Semaphore(0);
     private final CompletableFuture<Void> mayLoad = new CompletableFuture<>();
     private final CompletableFuture<Void> hasSigned = new CompletableFuture<>();
+    private final AtomicBoolean hasAskedForABlock = new AtomicBoolean();
     private TestNetwork network;
     private NodeConfig config;
     private CompletableFuture<Node> started;
@@ -73,6 +75,21 @@ class JoinFirstTest {
         mayLoad.complete(null);
         assertThat(network.insist(2, node -> node.submit(waiting)).join().inclusion())
                 .isEqualTo(receipt.join().inclusion());
+    }
+
+    @Test
+    void itAsksForTheBlocksThatItMissedOnlyOnceItsStateIsLoaded() throws Exception {
+        for (int payment = 0; payment < 5 * ROUNDS; payment++) {
+            payThrough(0);
+        }
+        start();
+        hasSigned.join();
+        awaitRounds();
+        assertThat(hasAskedForABlock).isFalse();
+
+        mayLoad.complete(null);
+        payThrough(2);
+        assertThat(hasAskedForABlock).isTrue();
     }
 
     @Test
@@ -152,6 +169,9 @@ class JoinFirstTest {
                         Effects.class.getClassLoader(), new Class<?>[] {Effects.class}, (_, method, arguments) -> {
                             if (method.getName().equals("log") && ((Event) arguments[0]).creator() == 2) {
                                 hasSigned.complete(null);
+                            }
+                            if (method.getName().equals("send") && arguments[1] instanceof Message.AskBlock) {
+                                hasAskedForABlock.set(true);
                             }
                             return method.invoke(parts.effects(), arguments);
                         });

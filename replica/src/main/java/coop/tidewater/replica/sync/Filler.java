@@ -138,11 +138,11 @@ public final class Filler {
     }
 
     /**
-     * @param isFarBehind if so, the blocks need all that the peers can spare, and only the posts that they wait for are fetched
+     * @param isReplaying if so, the blocks need all that the peers and the ledger can spare, and only the posts that they wait for are fetched
      * @param isLevel the past takes the processor too, so it waits until the present is done
      */
-    public void tick(boolean isFarBehind, boolean isLevel) {
-        pieces.askWhile(request -> !isFarBehind
+    public void tick(boolean isReplaying, boolean isLevel) {
+        pieces.askWhile(request -> !isReplaying
                 || urgent.contains(request)
                 || (request instanceof AskPiece(PieceId id) && id.kind() != PieceId.Kind.POSTS));
         if (isLevel && firstOfThePast.isPresent()) {
