@@ -294,7 +294,7 @@ public final class Node implements AutoCloseable {
         loop.visitOften(
                 core -> spill.prunedBelow(core.roster().epoch(), core.graph().floor()));
         connections.join();
-        opening.finish();
+        opening.finish(platform);
         stopwatch.lap("state");
         connections.serve();
         gate.open();

@@ -67,7 +67,7 @@ public interface Platform {
         T get() throws IOException;
     }
 
-    /** Begins the task, on another thread if it has any. What it gives waits for the task's end, and returns or throws what that did. */
+    /** Begins the task, on a thread of the ledger's priority if it has any. What it gives waits for the task's end, and returns or throws what that did. */
     default <T> DiskTask<T> begin(String name, DiskTask<T> task) throws IOException {
         T result = task.get();
         return () -> result;

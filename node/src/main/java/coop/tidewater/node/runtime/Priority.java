@@ -58,7 +58,8 @@ public enum Priority {
 
     /**
      * The JVM's own threads work for the most urgent ones. Every thread waits out a collection, and behind busy threads the compilers would
-     * get so little that those stayed slow, and so busy. Those that it starts later are started by these.
+     * get so little that those stayed slow, and so busy. The ledger waits for the common pool, which hashes and decodes its blocks. Those that
+     * it starts later are started by these.
      */
     public static void raiseTheJvmsThreads() {
         for (File thread : Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
@@ -66,7 +67,9 @@ public enum Priority {
                 String name = Files.readString(thread.toPath().resolve("comm"));
                 if (name.startsWith("VM Thread") || name.startsWith("GC Thread")) {
                     GRAPH.giveTo(Integer.parseInt(thread.getName()));
-                } else if (name.contains(" CompilerThre") || name.startsWith("G1 ")) {
+                } else if (name.contains(" CompilerThre")
+                        || name.startsWith("G1 ")
+                        || name.startsWith("ForkJoinPool.co")) {
                     LEDGER.giveTo(Integer.parseInt(thread.getName()));
                 }
             } catch (IOException hasEnded) {

@@ -61,6 +61,7 @@ public record SystemPlatform(Clock clock) implements Platform {
         var outcome = new CompletableFuture<DiskTask<T>>();
         Thread.ofPlatform().name(name).daemon().start(() -> {
             try {
+                Priority.LEDGER.adopt();
                 T result = task.get();
                 outcome.complete(() -> result);
             } catch (IOException | RuntimeException | Error failure) {

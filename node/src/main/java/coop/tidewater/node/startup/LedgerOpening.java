@@ -2,6 +2,8 @@ package coop.tidewater.node.startup;
 
 import coop.tidewater.ledger.Head;
 import coop.tidewater.ledger.Ledger;
+import coop.tidewater.node.Platform;
+import java.io.IOException;
 import java.util.Optional;
 
 /**
@@ -39,16 +41,16 @@ public final class LedgerOpening {
     }
 
     /**
-     * Loads the state, unless that is done. It takes every core, so the replica should have its graph by now.
+     * Loads the state, unless that is done. It ranks as the ledger's other work does: behind the graph, and level with the compilers.
      *
      * @throws UnforeseenException if the replica must start again
      */
-    public void finish() {
-        foreseen.ifPresent(head -> {
-            Head loaded = unloaded.load();
-            if (!loaded.hasState() || !loaded.block().equals(head.block())) {
-                throw new UnforeseenException(head);
+    public void finish(Platform platform) throws IOException {
+        if (foreseen.isPresent()) {
+            Head loaded = platform.begin("state-loader", unloaded::load).get();
+            if (!loaded.hasState() || !loaded.block().equals(foreseen.get().block())) {
+                throw new UnforeseenException(foreseen.get());
             }
-        });
+        }
     }
 }

@@ -65,6 +65,10 @@ public final class Warmup {
             rehearsal = new CompletableFuture<Boolean>()
                     .completeOnTimeout(false, MOST_WAIT.toMillis(), TimeUnit.MILLISECONDS);
         }
+        if (logged.isEmpty()) {
+            // Again, for those that loading the state has started.
+            var _ = opening.thenRun(() -> inTheBackground(Priority::raiseTheJvmsThreads));
+        }
         var _ = (logged.isEmpty() ? loading : opening).thenRun(() -> {
             inTheBackground(Warmup::hurryTheCompilers);
             inTheBackground(() -> HeapToucher.ofThisProcess().ifPresent(heap -> heap.touch(opening::isDone)));
