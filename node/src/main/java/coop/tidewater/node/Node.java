@@ -32,7 +32,10 @@ import coop.tidewater.node.runtime.Threads;
 import coop.tidewater.node.runtime.Watchdog;
 import coop.tidewater.node.signatures.ActionVerifier;
 import coop.tidewater.node.signatures.GoodActions;
+import coop.tidewater.node.signatures.GoodPairings;
 import coop.tidewater.node.signatures.KeySigner;
+import coop.tidewater.node.signatures.PairingsAhead;
+import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.node.signatures.SignaturePool;
 import coop.tidewater.node.signatures.SpotChecker;
 import coop.tidewater.node.startup.LedgerOpening;
@@ -86,6 +89,7 @@ public final class Node implements AutoCloseable {
     private final ReplicaLoop loop;
     private final RelayLine relayLine = new RelayLine();
     private final GoodActions goodActions = new GoodActions();
+    private final GoodPairings goodPairings = new GoodPairings();
     private final Host host;
     private final CompletableFuture<HistoryKeeper> keeper = new CompletableFuture<>();
     private final CompletableFuture<EventRef> forged = new CompletableFuture<>();
@@ -238,7 +242,7 @@ public final class Node implements AutoCloseable {
                 memory,
                 connections::certified);
 
-        notary = new KeySigner(keys, lastSigned.firstEpoch(), data.firstOpenEpoch());
+        notary = new KeySigner(keys, goodPairings, lastSigned.firstEpoch(), data.firstOpenEpoch());
         notary.enter(roster);
         loop.seats().follow(roster);
         var effects = new RealEffects(
@@ -410,6 +414,12 @@ public final class Node implements AutoCloseable {
 
     Threads threads() {
         return threads;
+    }
+
+    /** The replica's loop, behind a thread that checks tickets and certificates for it. */
+    PairingsAhead pairingsAhead(Committee committee) {
+        Executor thread = threads.start("pairings", Watchdog.LONG, Priority.GRAPH);
+        return new PairingsAhead(loop, loop::progress, committee, goodPairings, thread, clock);
     }
 
     ReplicaLoop loop() {

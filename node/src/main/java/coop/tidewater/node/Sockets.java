@@ -22,6 +22,7 @@ import coop.tidewater.node.net.Mesh;
 import coop.tidewater.node.rescue.GivenUpSweeper;
 import coop.tidewater.node.rescue.LockSweeper;
 import coop.tidewater.node.runtime.ReplicaLoop;
+import coop.tidewater.node.signatures.PairingsAhead;
 import coop.tidewater.node.runtime.Threads;
 import coop.tidewater.node.runtime.Watchdog;
 import coop.tidewater.node.startup.OldPostsWatch;
@@ -51,6 +52,7 @@ public final class Sockets implements Connections {
     private final CompletableFuture<Mesh> links = new CompletableFuture<>();
     private final CompletableFuture<ApiServer> clients = new CompletableFuture<>();
     private @Nullable ApiBudget budget;
+    private @Nullable PairingsAhead pairings;
 
     public Sockets(Node node) {
         this.node = node;
@@ -67,7 +69,8 @@ public final class Sockets implements Connections {
         Node.Opened opened = node.opened();
         NodeConfig config = node.config();
         ReplicaLoop loop = node.loop();
-        Mesh mesh = node.keep(new Mesh(config, opened.keys().nodeKey(), committee, opened.addresses()::of, loop));
+        pairings = node.pairingsAhead(committee);
+        Mesh mesh = node.keep(new Mesh(config, opened.keys().nodeKey(), committee, opened.addresses()::of, pairings));
         mesh.fillKeysFrom(node.ledger()::keys);
         links.complete(mesh);
         budget = ApiBudget.of(
@@ -188,6 +191,7 @@ public final class Sockets implements Connections {
     @Override
     public void follow(Committee committee) {
         mesh().follow(committee);
+        Objects.requireNonNull(pairings).follow(committee);
     }
 
     @Override

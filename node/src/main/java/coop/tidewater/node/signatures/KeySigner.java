@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Signs and checks with real keys. */
 public final class KeySigner implements Signer {
     private final NodeKeys keys;
+    private final GoodPairings pairings;
     private Hash lastSigned = Hash.ZERO;
 
     private final long firstEpoch;
@@ -28,15 +29,16 @@ public final class KeySigner implements Signer {
     private volatile @Nullable Roster entered;
 
     public KeySigner(NodeKeys keys) {
-        this(keys, 0, 0);
+        this(keys, new GoodPairings(), 0, 0);
     }
 
     /**
      * @param firstEpoch in any before it the node holds no seat, since it has locked a restart
      * @param firstOpenEpoch nor in any before this, whose end it has seen
      */
-    public KeySigner(NodeKeys keys, long firstEpoch, long firstOpenEpoch) {
+    public KeySigner(NodeKeys keys, GoodPairings pairings, long firstEpoch, long firstOpenEpoch) {
         this.keys = keys;
+        this.pairings = pairings;
         this.firstEpoch = Math.max(firstEpoch, firstOpenEpoch);
         this.firstOpenEpoch = firstOpenEpoch;
     }
@@ -95,6 +97,6 @@ public final class KeySigner implements Signer {
 
     @Override
     public boolean isBlockSignedBy(List<Seat> signers, Hash block, BlsSignature aggregate) {
-        return Bls.verifies(signers.stream().map(Seat::blockKey).toList(), block, aggregate);
+        return pairings.holds(signers, block, aggregate);
     }
 }
