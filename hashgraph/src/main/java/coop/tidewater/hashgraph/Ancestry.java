@@ -32,7 +32,9 @@ final class Ancestry {
     Ancestry(Event event, Rounds rounds) {
         long sourceRound = event.round() - 1;
         var others = new ArrayList<EventRef>(0);
-        List<HeldParents.Firsts> firsts = firstsAmong(event.parents(), rounds, others);
+        List<Layer> firsts = event.parents() instanceof LayeredParents layered && layered.isAViewOf(rounds)
+                ? layered.layers()
+                : firstsAmong(event.parents(), rounds, others);
         parents = new HeldParents(firsts, heldAmong(others, rounds));
         firstSources = parents.firstsIn(sourceRound);
         sourceCreators = (BitSet) firstSources.clone();
@@ -64,7 +66,7 @@ final class Ancestry {
     private boolean earnsItsRound(Event event, List<EventRef> others, int rosterSize) {
         var creators = new BitSet(rosterSize);
         long highestRound = -1;
-        for (HeldParents.Firsts some : parents.firsts()) {
+        for (Layer some : parents.firsts()) {
             creators.or(some.creators());
             highestRound = Math.max(highestRound, some.round());
         }
@@ -96,7 +98,7 @@ final class Ancestry {
     }
 
     /** Those that are held as the first in their slots, as nearly all are. The rest are added to {@code others}. */
-    private static List<HeldParents.Firsts> firstsAmong(List<EventRef> parents, Rounds rounds, List<EventRef> others) {
+    private static List<Layer> firstsAmong(List<EventRef> parents, Rounds rounds, List<EventRef> others) {
         long floor = rounds.floor();
         var byRound = new long[(int) (rounds.end() - floor)][];
         for (int i = 0; i < parents.size(); i++) {
@@ -111,10 +113,10 @@ final class Ancestry {
                 others.add(parent);
             }
         }
-        var firsts = new ArrayList<HeldParents.Firsts>();
+        var firsts = new ArrayList<Layer>();
         for (int index = byRound.length - 1; index >= 0; index--) {
             if (byRound[index] != null) {
-                firsts.add(new HeldParents.Firsts(floor + index, BitSet.valueOf(byRound[index])));
+                firsts.add(new Layer(floor + index, BitSet.valueOf(byRound[index])));
             }
         }
         return List.copyOf(firsts);

@@ -22,12 +22,7 @@ public enum FirstVote {
             Ancestry ancestry = voter.ancestry();
             BitSet creators = ancestry.sourceCreators();
             boolean isNoSeatSpare = creators.cardinality() == supermajority
-                    && ancestry.sources().stream()
-                            .allMatch(source -> candidates
-                                    .at(source)
-                                    .ancestry()
-                                    .sourceCreators()
-                                    .equals(creators));
+                    && candidates.allHaveSourcesBy(ancestry.sources(), creators);
             return new Nominee(ancestry.firstChoice(), isNoSeatSpare ? ancestry.sources() : new BitSet(0));
         }
     };

@@ -10,15 +10,12 @@ import java.util.List;
  * @param firsts those that were the first in their slots, from the highest round down
  * @param forks the others
  */
-public record HeldParents(List<Firsts> firsts, List<EventRef> forks) {
-    /** @param creators must not be changed */
-    public record Firsts(long round, BitSet creators) {}
-
+public record HeldParents(List<Layer> firsts, List<EventRef> forks) {
     /** The creators of that round's firsts. They must not be changed. */
     BitSet firstsIn(long round) {
-        for (Firsts some : firsts) {
-            if (some.round == round) {
-                return some.creators;
+        for (Layer some : firsts) {
+            if (some.round() == round) {
+                return some.creators();
             }
         }
         return new BitSet(0);

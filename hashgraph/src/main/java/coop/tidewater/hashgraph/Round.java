@@ -1,5 +1,6 @@
 package coop.tidewater.hashgraph;
 
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import java.util.ArrayList;
@@ -19,6 +20,16 @@ final class Round {
     static final int NO_CELL = -1;
 
     private final @Nullable EventRef[] firstRefs;
+    private final BitSet firstCreators;
+
+    /** Side by side, as a child's fingerprint takes them. */
+    private final byte[] firstHashes;
+
+    private int luckiestFirst = NO_CELL;
+
+    /** Of the events with no source to spare, the cells by their sources' creators. */
+    private final Map<BitSet, BitSet> cellsBySourceCreators = new HashMap<>();
+
     private final Map<EventRef, Integer> forkCells = new HashMap<>();
     private final BitSet forkers = new BitSet(0);
     private final List<Vertex> arrivals = new ArrayList<>();
@@ -34,6 +45,8 @@ final class Round {
 
     Round(int rosterSize) {
         firstRefs = new EventRef[rosterSize];
+        firstCreators = new BitSet(rosterSize);
+        firstHashes = new byte[rosterSize * Hash.BYTES];
         vertices = new Vertex[rosterSize];
         lots = new long[rosterSize];
         placed = new Event[rosterSize];
@@ -43,6 +56,8 @@ final class Round {
         int cell = event.creator();
         if (firstRefs[cell] == null) {
             firstRefs[cell] = event.ref();
+            firstCreators.set(cell);
+            event.hash().copyTo(firstHashes, cell * Hash.BYTES);
         } else {
             forkers.set(cell);
             cell = firstRefs.length + forkCells.size();
@@ -56,6 +71,14 @@ final class Round {
         vertices[cell] = vertex;
         lots[cell] = Lottery.lotOf(event.header());
         arrivals.add(vertex);
+        if (cell < firstRefs.length && (luckiestFirst == NO_CELL || isLuckier(cell, luckiestFirst))) {
+            luckiestFirst = cell;
+        }
+        if (ancestry.sourceCreators().cardinality() == Rules.supermajorityOf(firstRefs.length)) {
+            cellsBySourceCreators
+                    .computeIfAbsent(ancestry.sourceCreators(), _ -> new BitSet())
+                    .set(cell);
+        }
         return vertex;
     }
 
@@ -77,6 +100,31 @@ final class Round {
         return creator < firstRefs.length ? firstRefs[creator] : null;
     }
 
+    /** By creator. Neither this nor the next may be changed. */
+    @Nullable
+    EventRef[] firstRefs() {
+        return firstRefs;
+    }
+
+    byte[] firstHashes() {
+        return firstHashes;
+    }
+
+    boolean hasEventsByAll(BitSet creators) {
+        return includes(firstCreators, creators);
+    }
+
+    /** Whether the sources of each of these events are by just that bare supermajority. */
+    boolean allHaveSourcesBy(BitSet cells, BitSet creators) {
+        return cellsBySourceCreators.get(creators) instanceof BitSet alike && includes(alike, cells);
+    }
+
+    private static boolean includes(BitSet all, BitSet some) {
+        var others = (BitSet) some.clone();
+        others.andNot(all);
+        return others.isEmpty();
+    }
+
     boolean isForkedBy(int creator) {
         return forkers.get(creator);
     }
@@ -95,6 +143,9 @@ final class Round {
 
     /** The one with the lowest lot of these first events. A tie goes to the lower creator. */
     int luckiestOf(BitSet creators) {
+        if (creators.get(luckiestFirst)) {
+            return luckiestFirst;
+        }
         int luckiest = creators.nextSetBit(0);
         long[] words = creators.toLongArray();
         for (int word = 0; word < words.length; word++) {
@@ -104,6 +155,10 @@ final class Round {
             }
         }
         return luckiest;
+    }
+
+    private boolean isLuckier(int creator, int other) {
+        return lots[creator] < lots[other] || (lots[creator] == lots[other] && creator < other);
     }
 
     /** Those that a judge descends from. */

@@ -11,6 +11,7 @@
  * Consensus   the loop around the last two, and pruning
  * </pre>
  *
- * <p>{@code Rounds}, {@code Round} and {@code Vertex} are the tables in which a node keeps its events.
+ * <p>{@code Rounds}, {@code Round} and {@code Vertex} are the tables in which a node keeps its events, and {@link LayeredParents} is a
+ * view of them.
  */
 package coop.tidewater.hashgraph;

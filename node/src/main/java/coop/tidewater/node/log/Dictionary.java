@@ -68,8 +68,9 @@ final class Dictionary {
         @Nullable EventRef[] before = rowOf(round - 1);
         var bits = new byte[Math.ceilDiv(before.length, Byte.SIZE)];
         var others = new ArrayList<Integer>();
-        for (int place = 0, highest = -1; place < parents.size(); place++) {
-            EventRef parent = parents.get(place);
+        int place = 0;
+        int highest = -1;
+        for (EventRef parent : parents) {
             // The usual parent is the next creator's, and is then not even fetched from memory.
             int creator = highest + 1 < before.length && before[highest + 1] == parent ? highest + 1 : parent.creator();
             if (place > 0 && creator > highest && isAt(creator, before, parent)) {
@@ -78,10 +79,11 @@ final class Dictionary {
             } else {
                 others.add(place);
             }
+            place++;
         }
         out.bytes(bits).varint(others.size());
-        for (int place : others) {
-            writeParent(parents.get(place), round, out.varint(place));
+        for (int other : others) {
+            writeParent(parents.get(other), round, out.varint(other));
         }
     }
 

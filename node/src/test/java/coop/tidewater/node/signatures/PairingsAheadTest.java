@@ -60,8 +60,7 @@ class PairingsAheadTest implements Mesh.Listener {
 
         runThread();
         send(1, new Message.Echo(3));
-        assertThat(heard)
-                .containsExactly(new Message.Echo(2), low, new Message.Echo(1), "lost 1", new Message.Echo(3));
+        assertThat(heard).containsExactly(new Message.Echo(2), low, new Message.Echo(1), "lost 1", new Message.Echo(3));
         assertThat(isKnown(low)).isTrue();
     }
 
@@ -72,7 +71,8 @@ class PairingsAheadTest implements Mesh.Listener {
 
         assertThat(pairings.holds(List.of(roster.seat(1)), message, signature)).isTrue();
         assertThat(pairings.holds(List.of(roster.seat(2)), message, signature)).isFalse();
-        assertThat(pairings.holds(List.of(roster.seat(1)), Hash.ZERO, signature)).isFalse();
+        assertThat(pairings.holds(List.of(roster.seat(1)), Hash.ZERO, signature))
+                .isFalse();
         assertThat(pairings.holds(roster.seats(), message, signature)).isFalse();
     }
 

@@ -1,6 +1,7 @@
 package coop.tidewater.replica.dag;
 
 import coop.tidewater.hashgraph.HeldParents;
+import coop.tidewater.hashgraph.Layer;
 import coop.tidewater.protocol.event.Event;
 import coop.tidewater.protocol.event.EventRef;
 import coop.tidewater.protocol.roster.Roster;
@@ -47,7 +48,7 @@ final class Backing {
         final long bytes;
 
         /** Set only while {@link Availability} chooses parents. */
-        boolean isChosen;
+        private boolean isChosen;
 
         private final HeldParents parents;
         private boolean isBuiltOn;
@@ -61,6 +62,10 @@ final class Backing {
             this.ref = event.ref();
             this.hasPayload = !event.payload().isEmpty();
             this.bytes = bytes;
+        }
+
+        boolean isChosen() {
+            return isChosen;
         }
 
         /** Whether to build on it would take some of an allowance. */
@@ -143,7 +148,7 @@ final class Backing {
 
     /** Forks are not counted for. They are confirmed with their descendants. */
     private void countAsAChild(Entry child) {
-        for (HeldParents.Firsts some : child.parents.firsts()) {
+        for (Layer some : child.parents.firsts()) {
             Row row = rowOf(some.round());
             if (some.creators().intersects(row.unconfirmed)) {
                 addAChild(row, (BitSet) some.creators().clone(), child);
@@ -151,7 +156,7 @@ final class Backing {
         }
     }
 
-    /** Those that are neither built on nor confirmed. When an event comes they may be hundreds, but by the time that it is chosen they are few. */
+    /** Those that are neither built on, confirmed nor chosen. When an event comes they may be hundreds, but by the time that it is chosen they are few. */
     List<Entry> newParentsOf(Entry child) {
         var parents = new ArrayList<Entry>(0);
         forParentsOf(child, row -> row.areNew, parents::add);
@@ -179,7 +184,7 @@ final class Backing {
 
     /** Gives the held parents, but may pass over the first of a slot unless it is among these. */
     private void forParentsOf(Entry child, Function<Row, BitSet> among, Consumer<Entry> visitor) {
-        for (HeldParents.Firsts some : child.parents.firsts()) {
+        for (Layer some : child.parents.firsts()) {
             Row row = some.round() < floor ? null : rowOf(some.round());
             if (row != null && some.creators().intersects(among.apply(row))) {
                 var creators = (BitSet) some.creators().clone();
@@ -196,6 +201,11 @@ final class Backing {
         }
     }
 
+    void setChosen(Entry entry, boolean isChosen) {
+        entry.isChosen = isChosen;
+        updateTablesFor(entry);
+    }
+
     private Row rowOf(long round) {
         return rows.get((int) (round - floor));
     }
@@ -203,7 +213,7 @@ final class Backing {
     private void updateTablesFor(Entry entry) {
         Row row = rowOf(entry.ref.round());
         if (!row.forks.containsKey(entry.ref)) {
-            row.areNew.set(entry.ref.creator(), entry.isNew());
+            row.areNew.set(entry.ref.creator(), entry.isNew() && !entry.isChosen);
             row.unconfirmed.set(entry.ref.creator(), !entry.isConfirmed);
         }
     }
@@ -295,11 +305,11 @@ final class Backing {
 
     /** Visits an event and its new ancestors, as far down as {@code goesOn} says. */
     private void descend(Entry top, Predicate<Entry> goesOn) {
-        var next = new ArrayDeque<List<Entry>>(1);
-        for (List<Entry> some = List.of(top); some != null; some = next.poll()) {
-            for (Entry entry : some) {
-                if (goesOn.test(entry) && newParentsOf(entry) instanceof List<Entry> parents && !parents.isEmpty()) {
-                    next.add(parents);
+        var next = new ArrayDeque<Entry>();
+        for (Entry entry = goesOn.test(top) ? top : null; entry != null; entry = next.poll()) {
+            for (Entry parent : newParentsOf(entry)) {
+                if (goesOn.test(parent)) {
+                    next.add(parent);
                 }
             }
         }

@@ -1,7 +1,7 @@
 package coop.tidewater.replica.dag;
 
+import coop.tidewater.hashgraph.Layer;
 import coop.tidewater.protocol.event.EventRef;
-import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.wire.CompactEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -60,11 +60,11 @@ final class BufferedEvent {
         this.isOutOfTurn = isOutOfTurn;
         long oldest = event.ref().round();
         long oldestOther = oldest;
-        for (int parent = 0; parent < event.parentCount(); parent++) {
-            long slot = event.parentSlot(parent);
-            oldest = Math.min(oldest, Slot.roundOf(slot));
-            if (Slot.creatorOf(slot) != event.ref().creator()) {
-                oldestOther = Math.min(oldestOther, Slot.roundOf(slot));
+        for (Layer parents : event.parentLayers()) {
+            oldest = Math.min(oldest, parents.round());
+            if (parents.creators().cardinality()
+                    > (parents.creators().get(event.ref().creator()) ? 1 : 0)) {
+                oldestOther = Math.min(oldestOther, parents.round());
             }
         }
         this.oldestParentRound = oldest;

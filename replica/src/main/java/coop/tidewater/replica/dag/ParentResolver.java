@@ -20,6 +20,7 @@ import coop.tidewater.replica.wire.EventRequest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,14 @@ final class ParentResolver {
     /** The event, if its parents are all here. If not, it is set to wait for them. */
     @Nullable
     Event complete(BufferedEvent child) {
+        child.awaited.clear();
+        child.isWantedInFull = false;
+        Optional<Event> usual = child.isCompact() ? child.event.completedFrom(graph) : Optional.empty();
+        return usual.isPresent() ? usual.get() : completeOneByOne(child);
+    }
+
+    /** For an event that is whole, or has a parent that is missing, pruned or forked. */
+    private @Nullable Event completeOneByOne(BufferedEvent child) {
         CompactEvent compact = child.event;
         Event whole = compact.wholeEvent();
         var parents = new EventRef[compact.parentCount()];
@@ -91,8 +100,6 @@ final class ParentResolver {
                 absent += parents[i] == null ? 1 : 0;
             }
         }
-        child.awaited.clear();
-        child.isWantedInFull = false;
         if (absent > 0) {
             if (awaitAbsent(child, parents)) {
                 wantInFullIf(

@@ -1,6 +1,8 @@
 package coop.tidewater.replica.wire;
 
 import coop.tidewater.hashgraph.Hashgraph;
+import coop.tidewater.hashgraph.Layer;
+import coop.tidewater.hashgraph.LayeredParents;
 import coop.tidewater.protocol.crypto.Ed25519Verifier;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
@@ -33,6 +35,9 @@ public final class CompactEvent implements Message {
     private final SignedHeader signed;
     private final long[] parentSlots;
 
+    /** The same, from the highest round down. */
+    private final List<Layer> parentLayers;
+
     /** Of no use in a whole one, which has zeros. */
     private final Hash fingerprint;
 
@@ -55,6 +60,7 @@ public final class CompactEvent implements Message {
             EventRef ref,
             SignedHeader signed,
             long[] parentSlots,
+            List<Layer> parentLayers,
             Hash fingerprint,
             Payload payload,
             boolean isWhole,
@@ -62,6 +68,7 @@ public final class CompactEvent implements Message {
         this.ref = ref;
         this.signed = signed;
         this.parentSlots = parentSlots;
+        this.parentLayers = parentLayers;
         this.fingerprint = fingerprint;
         this.payload = payload;
         this.isWhole = isWhole;
@@ -79,7 +86,15 @@ public final class CompactEvent implements Message {
     private static CompactEvent of(Event event, boolean isWhole) {
         long[] slots = Event.slotsOf(event.parents());
         Hash fingerprint = isWhole ? Hash.ZERO : Event.fingerprintOf(event.parents());
-        return new CompactEvent(event.ref(), event.signedHeader(), slots, fingerprint, event.payload(), isWhole, event);
+        return new CompactEvent(
+                event.ref(),
+                event.signedHeader(),
+                slots,
+                SlotCodec.layersOf(slots),
+                fingerprint,
+                event.payload(),
+                isWhole,
+                event);
     }
 
     /** A bare event goes so after another of its epoch, if that is shorter. */
@@ -102,7 +117,7 @@ public final class CompactEvent implements Message {
     }
 
     private CompactEvent copy() {
-        return new CompactEvent(ref, signed, parentSlots, fingerprint, payload, isWhole, event);
+        return new CompactEvent(ref, signed, parentSlots, parentLayers, fingerprint, payload, isWhole, event);
     }
 
     /** Spares the replica's one thread the check that it would make of each signature, if its key here is the creator's. */
@@ -148,6 +163,11 @@ public final class CompactEvent implements Message {
         return parentSlots.length;
     }
 
+    /** From the highest round down. */
+    public List<Layer> parentLayers() {
+        return parentLayers;
+    }
+
     public long parentSlot(int parent) {
         return parentSlots[parent];
     }
@@ -179,7 +199,7 @@ public final class CompactEvent implements Message {
     /** The event, if these are the parents that its creator signed. */
     public @Nullable Event complete(EventRef[] parents) {
         if (event != null) {
-            return isSame(event.parents(), parents) ? event : null;
+            return isSame(event.parents(), Arrays.asList(parents)) ? event : null;
         }
         return Event.fingerprintOf(parents).equals(fingerprint)
                 ? new Event(ref, signed.header(), signed.signature(), List.of(parents), payload)
@@ -196,21 +216,27 @@ public final class CompactEvent implements Message {
 
     /** The event, if the first that the graph holds in each parent's slot is the one that its creator signed. */
     public Optional<Event> completedFrom(Hashgraph graph) {
-        var parents = new EventRef[parentSlots.length];
-        for (int i = 0; i < parents.length; i++) {
-            parents[i] = graph.firstRef(parentSlots[i]);
-            if (parents[i] == null) {
-                return Optional.empty();
-            }
+        LayeredParents parents = graph.firstsIn(parentLayers, ref.creator());
+        if (parents == null) {
+            return Optional.empty();
         }
-        return Optional.ofNullable(complete(parents));
+        if (event != null) {
+            return isSame(event.parents(), parents) ? Optional.of(event) : Optional.empty();
+        }
+        return graph.fingerprintOf(parents).equals(fingerprint)
+                ? Optional.of(new Event(ref, signed.header(), signed.signature(), parents, payload))
+                : Optional.empty();
     }
 
     @SuppressWarnings("ReferenceEquality") // Only a short cut before equals.
-    private static boolean isSame(List<EventRef> these, EventRef[] those) {
-        for (int i = 0; i < those.length; i++) {
-            EventRef parent = these.get(i);
-            if (parent != those[i] && !parent.equals(those[i])) {
+    private static boolean isSame(List<EventRef> these, List<EventRef> those) {
+        if (these.size() != those.size()) {
+            return false;
+        }
+        int place = 0;
+        for (EventRef other : those) {
+            EventRef parent = these.get(place++);
+            if (parent != other && !parent.equals(other)) {
                 return false;
             }
         }
@@ -233,7 +259,7 @@ public final class CompactEvent implements Message {
         } else {
             payload.encode(out);
         }
-        SlotCodec.encode(parentSlots, ref.round(), out);
+        SlotCodec.encode(parentLayers, ref.round(), out);
         Event whole = wholeEvent();
         if (whole == null) {
             fingerprint.encode(out);
@@ -251,7 +277,8 @@ public final class CompactEvent implements Message {
         int payloadAt = in.position();
         Payload payload = keys == null ? Payload.decode(in) : KeylessPayload.restore(in, network, keys);
         int savedBytes = Math.max(0, payload.sizeBytes() - (in.position() - payloadAt));
-        long[] slots = selfParentFirst(SlotCodec.decode(in, slot.round()), slot.creator());
+        List<Layer> layers = SlotCodec.decodeLayers(in, slot.round());
+        long[] slots = selfParentFirst(SlotCodec.slotsOf(layers), slot.creator());
         if (isWhole) {
             List<EventRef> parents = Arrays.stream(slots)
                     .mapToObj(parent -> new EventRef(parent, Hash.decode(in)))
@@ -261,7 +288,8 @@ public final class CompactEvent implements Message {
         Hash fingerprint = Hash.decode(in);
         var header = new EventHeader(epoch, slot, Event.hashOf(slots, fingerprint), timeMillis, ticket, payload.hash());
         var ref = new EventRef(slot, header.hash(network));
-        var bare = new CompactEvent(ref, new SignedHeader(header, signature), slots, fingerprint, payload, false, null);
+        var bare = new CompactEvent(
+                ref, new SignedHeader(header, signature), slots, layers, fingerprint, payload, false, null);
         bare.savedBytes = savedBytes;
         return bare;
     }

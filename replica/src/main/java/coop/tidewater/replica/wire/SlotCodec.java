@@ -2,6 +2,7 @@ package coop.tidewater.replica.wire;
 
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
+import coop.tidewater.hashgraph.Layer;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
@@ -15,22 +16,29 @@ import java.util.List;
  * few. So 300 parents take some 50 bytes where their hashes would take 10,000.
  */
 final class SlotCodec {
-    private record Layer(long round, BitSet creators) {}
-
     private SlotCodec() {}
 
     static void encode(long[] slots, long topRound, Encoder out) {
+        encode(layersOf(slots), topRound, out);
+    }
+
+    /** The highest round first. */
+    static List<Layer> layersOf(long[] slots) {
         var layers = new ArrayList<Layer>();
         for (long round = highestRoundBelow(Long.MAX_VALUE, slots);
                 round >= 0;
                 round = highestRoundBelow(round, slots)) {
             layers.add(new Layer(round, creatorsIn(round, slots)));
         }
+        return List.copyOf(layers);
+    }
+
+    static void encode(List<Layer> layers, long topRound, Encoder out) {
         out.varint(layers.size());
         long above = topRound + 1;
         for (Layer layer : layers) {
-            encodeCreators(layer.creators, out.varint(above - 1 - layer.round));
-            above = layer.round;
+            encodeCreators(layer.creators(), out.varint(above - 1 - layer.round()));
+            above = layer.round();
         }
     }
 
@@ -71,17 +79,21 @@ final class SlotCodec {
 
     private static BitSet decodeCreators(Decoder in) {
         int count = in.varint(Roster.MAX_SEATS);
-        BitSet creators = count == 0 ? BitSet.valueOf(in.bytes(Roster.MAX_SEATS / Byte.SIZE)) : new BitSet();
+        if (count == 0) {
+            return BitSet.valueOf(in.bytes(Roster.MAX_SEATS / Byte.SIZE));
+        }
+        var creators = new BitSet();
         for (int creator = -1; count > 0; count--) {
             creator += 1 + in.varint(Roster.MAX_SEATS);
             require(creator < Roster.MAX_SEATS, "a slot's creator is out of range");
             creators.set(creator);
         }
-        return creators;
+        // A set with room to spare would change when it is cloned, and other threads read this one.
+        return BitSet.valueOf(creators.toLongArray());
     }
 
-    /** The highest round first. */
-    private static List<Layer> decodeLayers(Decoder in, long topRound) {
+    /** The highest round first, and none that is empty. */
+    static List<Layer> decodeLayers(Decoder in, long topRound) {
         require(topRound >= 0 && topRound <= Slot.MAX_ROUND, "a slot's round is out of range");
         var layers = new ArrayList<Layer>();
         long round = topRound + 1;
@@ -89,47 +101,53 @@ final class SlotCodec {
             long gap = in.varint();
             require(gap >= 0 && gap < round, "a slot's round is out of range");
             round -= 1 + gap;
-            layers.add(new Layer(round, decodeCreators(in)));
+            BitSet creators = decodeCreators(in);
+            if (!creators.isEmpty()) {
+                layers.add(new Layer(round, creators));
+            }
         }
-        return layers;
+        return List.copyOf(layers);
     }
 
     static long[] decodeAscending(Decoder in, long topRound, int maxCount) {
         List<Layer> layers = decodeLayers(in, topRound);
         int count = 0;
         for (Layer layer : layers) {
-            count += layer.creators.cardinality();
+            count += layer.creators().cardinality();
         }
         require(count <= maxCount, "there are too many slots");
         var slots = new long[count];
         int next = 0;
         for (Layer layer : layers.reversed()) {
-            long[] words = layer.creators.toLongArray();
+            long[] words = layer.creators().toLongArray();
             for (int word = 0; word < words.length; word++) {
                 for (long bits = words[word]; bits != 0; bits &= bits - 1) {
-                    slots[next++] = Slot.pack(word * Long.SIZE + Long.numberOfTrailingZeros(bits), layer.round, 0);
+                    slots[next++] = Slot.pack(word * Long.SIZE + Long.numberOfTrailingZeros(bits), layer.round(), 0);
                 }
             }
         }
         return slots;
     }
 
-    /** By ascending creator, none of whom may have two. A slot's place is the number of creators below its own. */
     static long[] decode(Decoder in, long topRound) {
-        List<Layer> layers = decodeLayers(in, topRound);
+        return slotsOf(decodeLayers(in, topRound));
+    }
+
+    /** By ascending creator, none of whom may have two. A slot's place is the number of creators below its own. */
+    static long[] slotsOf(List<Layer> layers) {
         var creators = new BitSet();
         for (Layer layer : layers) {
-            require(!creators.intersects(layer.creators), "a creator has two slots");
-            creators.or(layer.creators);
+            require(!creators.intersects(layer.creators()), "a creator has two slots");
+            creators.or(layer.creators());
         }
         long[] all = creators.toLongArray();
         var slots = new long[creators.cardinality()];
         for (Layer layer : layers) {
-            long[] words = layer.creators.toLongArray();
+            long[] words = layer.creators().toLongArray();
             for (int word = 0, below = 0; word < words.length; below += Long.bitCount(all[word++])) {
                 for (long bits = words[word]; bits != 0; bits &= bits - 1) {
                     int place = below + Long.bitCount(all[word] & (Long.lowestOneBit(bits) - 1));
-                    slots[place] = Slot.pack(word * Long.SIZE + Long.numberOfTrailingZeros(bits), layer.round, 0);
+                    slots[place] = Slot.pack(word * Long.SIZE + Long.numberOfTrailingZeros(bits), layer.round(), 0);
                 }
             }
         }
