@@ -141,7 +141,7 @@ public record RealEffects(
 
     @Override
     public void check(Event event, Committee committee, long rank) {
-        signatures.check(event, committee, rank, () -> loop.post(replica -> replica.foundGood(event.ref())));
+        signatures.check(event, committee, rank, () -> loop.postQuietly(replica -> replica.foundGood(event.ref())));
     }
 
     @Override
@@ -169,7 +169,7 @@ public record RealEffects(
     public void signTicket(EpochId epoch, long round) {
         ticketThread.execute(() -> {
             var ticket = new DrawTicket(notary.signBlock(DrawTicket.message(epoch, round)));
-            loop.post(replica -> replica.ticketSigned(epoch, round, ticket));
+            loop.postQuietly(replica -> replica.ticketSigned(epoch, round, ticket));
         });
     }
 

@@ -4,9 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +21,11 @@ public final class ReplicaInputs<T> {
 
     private record Posted<T>(int source, T input) {}
 
-    private final BlockingQueue<Posted<T>> posted = new LinkedBlockingQueue<>();
+    private final Queue<Posted<T>> posted = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger size = new AtomicInteger();
+    private final AtomicReference<@Nullable Thread> sleeper = new AtomicReference<>();
 
     // The rest is for the replica's thread alone.
-    private final List<Posted<T>> drained = new ArrayList<>();
     private final Queue<T> own = new ArrayDeque<>();
     private final List<Queue<T>> byPeer = new ArrayList<>();
 
@@ -30,36 +33,45 @@ public final class ReplicaInputs<T> {
     private final Queue<Queue<T>> turns = new ArrayDeque<>();
 
     private boolean wasOwn;
-    private int sorted;
-    private volatile int sortedLately;
 
     /** Any thread may add. */
     public void add(int source, T input) {
+        addQuietly(source, input);
+        if (sleeper.get() != null) {
+            LockSupport.unpark(sleeper.getAndSet(null));
+        }
+    }
+
+    /** For what can wait until the thread wakes for something else. */
+    public void addQuietly(int source, T input) {
+        size.incrementAndGet();
         posted.add(new Posted<>(source, input));
     }
 
     /** Any thread may ask. */
     public int size() {
-        return posted.size() + sortedLately;
+        return size.get();
     }
 
     public boolean isEmpty() {
-        sortedLately = sorted;
-        return sorted == 0 && posted.isEmpty();
+        return size() == 0;
     }
 
-    /** Returns once there is an input, or after that time. */
+    /** Returns once there is an input, or after that time. It may return sooner. */
     public void await(long millis) throws InterruptedException {
-        if (sorted == 0 && posted.poll(millis, TimeUnit.MILLISECONDS) instanceof Posted<T> first) {
-            sort(first);
+        sleeper.set(Thread.currentThread());
+        if (isEmpty()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+        }
+        sleeper.set(null);
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
         }
     }
 
     public @Nullable T poll() {
-        if (!posted.isEmpty()) {
-            posted.drainTo(drained);
-            drained.forEach(this::sort);
-            drained.clear();
+        while (posted.poll() instanceof Posted<T> next) {
+            sort(next);
         }
         wasOwn = !own.isEmpty() && (!wasOwn || turns.isEmpty());
         Queue<T> next = wasOwn ? own : turns.poll();
@@ -69,7 +81,7 @@ public final class ReplicaInputs<T> {
         if (!wasOwn && next.size() > 1) {
             turns.add(next);
         }
-        sorted--;
+        size.decrementAndGet();
         return next.remove();
     }
 
@@ -82,6 +94,5 @@ public final class ReplicaInputs<T> {
             turns.add(queue);
         }
         queue.add(next.input);
-        sorted++;
     }
 }

@@ -102,6 +102,14 @@ public final class ReplicaLoop implements Mesh.Listener {
         post(ReplicaInputs.OWN, input);
     }
 
+    /** For news that matters only to a later tick, and is not worth a waking. */
+    void postQuietly(Consumer<Replica> input) {
+        if (!threads.isStopped()) {
+            inputs.addQuietly(ReplicaInputs.OWN, input);
+            posted.run();
+        }
+    }
+
     private void post(int source, Consumer<Replica> input) {
         if (!threads.isStopped()) {
             inputs.add(source, input);
