@@ -5,6 +5,7 @@ import coop.tidewater.protocol.crypto.Signature;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -49,10 +50,14 @@ public record Event(EventRef ref, EventHeader header, Signature signature, List<
 
     /** Made in two steps, so that a signature vouches for the parents' slots before their hashes are known. */
     public static Hash hashOf(long[] parentSlots, Hash fingerprint) {
+        return hashOf(parentSlots, parentSlots.length, fingerprint);
+    }
+
+    /** With so many first slots. */
+    public static Hash hashOf(long[] parentSlots, int count, Hash fingerprint) {
         Encoder out = SCRATCH.get().clear();
-        for (long slot : parentSlots) {
-            out.fixed64(slot);
-        }
+        out.skip(count * Long.BYTES);
+        ByteBuffer.wrap(out.buffer()).asLongBuffer().put(parentSlots, 0, count);
         fingerprint.encode(out);
         return Hash.of(out);
     }

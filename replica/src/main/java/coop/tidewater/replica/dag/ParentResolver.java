@@ -144,7 +144,7 @@ final class ParentResolver {
         Event whole = child.event.wholeEvent();
         int looks = awaitsOnlyItsSelfParent(child, held) ? 1 : held.length;
         boolean areOnTheirWay =
-                !child.isOutOfTurn && (looks < held.length || countUnheardOf(child, held) > roster.tolerated());
+                !child.isOutOfTurn && (looks < held.length || areManyUnheardOf(child, held));
         counters.add(Mark.PARENTS_LOOKED_UP, 2L * looks);
         int seenTo = 0;
         // The self-parent, and then from a place of its own, so that every event has children that wait for it.
@@ -189,12 +189,12 @@ final class ParentResolver {
     }
 
     /** If they are more than liars can have kept back, this node has yet to read them from its links. */
-    private int countUnheardOf(BufferedEvent child, @Nullable EventRef[] held) {
-        int count = 0;
-        for (int i = 0; i < held.length; i++) {
-            count += held[i] == null && buffered.at(child.event.parentSlot(i)).isEmpty() ? 1 : 0;
+    private boolean areManyUnheardOf(BufferedEvent child, @Nullable EventRef[] held) {
+        int left = roster.tolerated() + 1;
+        for (int i = 0; left > 0 && left <= held.length - i; i++) {
+            left -= held[i] == null && buffered.at(child.event.parentSlot(i)).isEmpty() ? 1 : 0;
         }
-        return count;
+        return left == 0;
     }
 
     /** Tells whether it names the forks that its sender claims, where others were first here. It is whole then. */

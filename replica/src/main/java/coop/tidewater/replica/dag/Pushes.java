@@ -4,7 +4,6 @@ import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.TIMELY_ROUNDS;
 
 import coop.tidewater.protocol.event.EventRef;
-import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.replica.wire.CompactEvent;
 import java.util.Arrays;
 
@@ -61,9 +60,8 @@ final class Pushes {
     /** Notes any event that its creator has sent. */
     void sent(CompactEvent compact) {
         int creator = compact.ref().creator();
-        boolean hasSelfParent = compact.parentCount() > 0 && Slot.creatorOf(compact.parentSlot(0)) == creator;
         // A link that breaks in a stall loses one event.
-        if (hasSelfParent && sentRounds[creator] > 0 && Slot.roundOf(compact.parentSlot(0)) > sentRounds[creator] + 1) {
+        if (sentRounds[creator] > 0 && compact.selfParentRound() > sentRounds[creator] + 1) {
             steadyFromRounds[creator] = compact.ref().round() + 2L * FRESH_ROUNDS;
         }
         sentRounds[creator] = Math.max(sentRounds[creator], compact.ref().round());

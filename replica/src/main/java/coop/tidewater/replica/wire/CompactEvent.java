@@ -18,6 +18,7 @@ import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.SignedHeader;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.EpochId;
+import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
 import java.util.Arrays;
@@ -31,12 +32,15 @@ import org.jspecify.annotations.Nullable;
  * fork or pruning defeats that. Either way the signature covers every byte, so a relay can alter nothing.
  */
 public final class CompactEvent implements Message {
+    private static final ThreadLocal<long[]> SLOTS = ThreadLocal.withInitial(() -> new long[Roster.MAX_SEATS]);
+
     private final EventRef ref;
     private final SignedHeader signed;
-    private final long[] parentSlots;
-
-    /** The same, from the highest round down. */
     private final List<Layer> parentLayers;
+    private final int parentCount;
+
+    /** The same in their order. Few events are asked for these, so a decoded one has them only from then on. */
+    private volatile long @Nullable [] parentSlots;
 
     /** Of no use in a whole one, which has zeros. */
     private final Hash fingerprint;
@@ -59,7 +63,7 @@ public final class CompactEvent implements Message {
     private CompactEvent(
             EventRef ref,
             SignedHeader signed,
-            long[] parentSlots,
+            long @Nullable [] parentSlots,
             List<Layer> parentLayers,
             Hash fingerprint,
             Payload payload,
@@ -69,6 +73,7 @@ public final class CompactEvent implements Message {
         this.signed = signed;
         this.parentSlots = parentSlots;
         this.parentLayers = parentLayers;
+        this.parentCount = parentSlots == null ? SlotCodec.countOf(parentLayers) : parentSlots.length;
         this.fingerprint = fingerprint;
         this.payload = payload;
         this.isWhole = isWhole;
@@ -160,7 +165,7 @@ public final class CompactEvent implements Message {
     }
 
     public int parentCount() {
-        return parentSlots.length;
+        return parentCount;
     }
 
     /** From the highest round down. */
@@ -169,12 +174,27 @@ public final class CompactEvent implements Message {
     }
 
     public long parentSlot(int parent) {
-        return parentSlots[parent];
+        long[] slots = parentSlots;
+        if (slots == null) {
+            slots = inOrder(parentLayers, ref.creator(), new long[parentCount]);
+            parentSlots = slots;
+        }
+        return slots[parent];
+    }
+
+    /** -1 if it has none. */
+    public long selfParentRound() {
+        for (Layer parents : parentLayers) {
+            if (parents.creators().get(ref.creator())) {
+                return parents.round();
+            }
+        }
+        return -1;
     }
 
     @Override
     public long sizeBytes() {
-        return sizeBytes(parentSlots.length, payload, isWhole);
+        return sizeBytes(parentCount, payload, isWhole);
     }
 
     @Override
@@ -188,7 +208,7 @@ public final class CompactEvent implements Message {
 
     /** Roughly what it takes to keep it, and to keep track of its parents. */
     public long heapBytes() {
-        return 2 * sizeBytes(parentSlots.length, Payload.EMPTY, true) + payload.sizeBytes();
+        return 2 * sizeBytes(parentCount, Payload.EMPTY, true) + payload.sizeBytes();
     }
 
     /** The event, if it came whole. */
@@ -208,9 +228,9 @@ public final class CompactEvent implements Message {
 
     /** Its whole form, if these are the hashes that its creator signed. */
     public Optional<CompactEvent> with(List<Hash> parentHashes) {
-        var parents = new EventRef[Math.min(parentSlots.length, parentHashes.size())];
-        Arrays.setAll(parents, i -> new EventRef(parentSlots[i], parentHashes.get(i)));
-        return Optional.ofNullable(parents.length == parentSlots.length ? complete(parents) : null)
+        var parents = new EventRef[Math.min(parentCount, parentHashes.size())];
+        Arrays.setAll(parents, i -> new EventRef(parentSlot(i), parentHashes.get(i)));
+        return Optional.ofNullable(parents.length == parentCount ? complete(parents) : null)
                 .map(CompactEvent::whole);
     }
 
@@ -278,32 +298,36 @@ public final class CompactEvent implements Message {
         Payload payload = keys == null ? Payload.decode(in) : KeylessPayload.restore(in, network, keys);
         int savedBytes = Math.max(0, payload.sizeBytes() - (in.position() - payloadAt));
         List<Layer> layers = SlotCodec.decodeLayers(in, slot.round());
-        long[] slots = selfParentFirst(SlotCodec.slotsOf(layers), slot.creator());
+        long[] slots = inOrder(layers, slot.creator(), SLOTS.get());
+        int count = SlotCodec.countOf(layers);
         if (isWhole) {
-            List<EventRef> parents = Arrays.stream(slots)
+            List<EventRef> parents = Arrays.stream(slots, 0, count)
                     .mapToObj(parent -> new EventRef(parent, Hash.decode(in)))
                     .toList();
             return whole(Event.create(network, epoch, slot, parents, timeMillis, ticket, payload, hash -> signature));
         }
         Hash fingerprint = Hash.decode(in);
-        var header = new EventHeader(epoch, slot, Event.hashOf(slots, fingerprint), timeMillis, ticket, payload.hash());
+        var header = new EventHeader(
+                epoch, slot, Event.hashOf(slots, count, fingerprint), timeMillis, ticket, payload.hash());
         var ref = new EventRef(slot, header.hash(network));
         var bare = new CompactEvent(
-                ref, new SignedHeader(header, signature), slots, layers, fingerprint, payload, false, null);
+                ref, new SignedHeader(header, signature), null, layers, fingerprint, payload, false, null);
         bare.savedBytes = savedBytes;
         return bare;
     }
 
-    private static long[] selfParentFirst(long[] byCreator, int creator) {
-        for (int i = 0; i < byCreator.length; i++) {
-            long slot = byCreator[i];
+    /** The self-parent, and then the others by creator, at the start of that array. */
+    private static long[] inOrder(List<Layer> layers, int creator, long[] slots) {
+        SlotCodec.spellOut(layers, slots);
+        for (int i = 0, count = SlotCodec.countOf(layers); i < count; i++) {
+            long slot = slots[i];
             if (Slot.creatorOf(slot) == creator) {
-                System.arraycopy(byCreator, 0, byCreator, 1, i);
-                byCreator[0] = slot;
+                System.arraycopy(slots, 0, slots, 1, i);
+                slots[0] = slot;
                 break;
             }
         }
-        return byCreator;
+        return slots;
     }
 
     @Override

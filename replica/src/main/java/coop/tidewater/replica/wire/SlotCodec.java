@@ -111,10 +111,7 @@ final class SlotCodec {
 
     static long[] decodeAscending(Decoder in, long topRound, int maxCount) {
         List<Layer> layers = decodeLayers(in, topRound);
-        int count = 0;
-        for (Layer layer : layers) {
-            count += layer.creators().cardinality();
-        }
+        int count = countOf(layers);
         require(count <= maxCount, "there are too many slots");
         var slots = new long[count];
         int next = 0;
@@ -129,19 +126,30 @@ final class SlotCodec {
         return slots;
     }
 
+    /** By ascending creator. */
     static long[] decode(Decoder in, long topRound) {
-        return slotsOf(decodeLayers(in, topRound));
+        List<Layer> layers = decodeLayers(in, topRound);
+        var slots = new long[countOf(layers)];
+        spellOut(layers, slots);
+        return slots;
+    }
+
+    static int countOf(List<Layer> layers) {
+        int count = 0;
+        for (Layer layer : layers) {
+            count += layer.creators().cardinality();
+        }
+        return count;
     }
 
     /** By ascending creator, none of whom may have two. A slot's place is the number of creators below its own. */
-    static long[] slotsOf(List<Layer> layers) {
+    static void spellOut(List<Layer> layers, long[] slots) {
         var creators = new BitSet();
         for (Layer layer : layers) {
             require(!creators.intersects(layer.creators()), "a creator has two slots");
             creators.or(layer.creators());
         }
         long[] all = creators.toLongArray();
-        var slots = new long[creators.cardinality()];
         for (Layer layer : layers) {
             long[] words = layer.creators().toLongArray();
             for (int word = 0, below = 0; word < words.length; below += Long.bitCount(all[word++])) {
@@ -151,6 +159,5 @@ final class SlotCodec {
                 }
             }
         }
-        return slots;
     }
 }

@@ -36,6 +36,8 @@ class AdmissionBenchmark {
     private static final int SEATS = 300;
     private static final int ROUNDS = 100;
     private static final int PASSES = 3;
+    private static final int BACKLOG_ROUNDS = 18;
+    private static final int BACKLOG_PASSES = 12;
 
     /** A real node's thread wakes for about this many events at a time, and other threads have had the cache meanwhile. */
     private static final int EVENTS_PER_TURN = 10;
@@ -79,6 +81,32 @@ class AdmissionBenchmark {
         System.out.printf("%d pulls in all%n", node.host.counters.count(Mark.EVENTS_PULLED));
     }
 
+    /** As after a pause of two seconds: each link has many rounds to be read, and is read to its end before the next. */
+    @Test
+    void measureABacklog() {
+        for (int pass = 0; pass < BACKLOG_PASSES; pass++) {
+            int first = rounds.size();
+            for (int round = 0; round < BACKLOG_ROUNDS; round++) {
+                rounds.add(IntStream.range(0, SEATS).mapToObj(this::nextEventOf).toList());
+            }
+            List<List<Event>> backlog = rounds.subList(first, rounds.size());
+            eventNanos = 0;
+            for (int creator = 0; creator < SEATS; creator++) {
+                int link = creator;
+                receive(backlog.stream().map(events -> events.get(link)).toList(), 1);
+            }
+            eventNanos += nanosOf(() -> {
+                while (node.buffer.size() > 0) {
+                    node.buffer.tick(true);
+                }
+                node.graph.takeOrdered();
+                node.buffer.certifiedThrough(node.graph.decidedRound());
+            });
+            node.admitted.clear();
+            System.out.printf("Microseconds: an event of a backlog %.1f%n", eventNanos / 1e3 / SEATS / BACKLOG_ROUNDS);
+        }
+    }
+
     private void playRound() {
         int round = rounds.size();
         List<Event> events =
@@ -98,7 +126,10 @@ class AdmissionBenchmark {
             node.graph.takeOrdered();
             node.buffer.certifiedThrough(node.graph.decidedRound());
         });
-        events.stream().skip(1).gather(Gatherers.windowFixed(EVENTS_PER_TURN)).forEach(this::receive);
+        events.stream()
+                .skip(1)
+                .gather(Gatherers.windowFixed(EVENTS_PER_TURN))
+                .forEach(some -> receive(some, Pace.usualEventMillis(SEATS) * EVENTS_PER_TURN / SEATS));
         node.admitted.clear();
         node.host.called.clear();
         node.host.sent.clear();
@@ -122,7 +153,7 @@ class AdmissionBenchmark {
         return TestGraph.event(new Slot(creator, rounds.size(), 0), parents, 0, TestGraph.kibibytes(1));
     }
 
-    private void receive(List<Event> events) {
+    private void receive(List<Event> events, int millis) {
         List<Message> arrived =
                 overTheWire(events.stream().map(CompactEvent::bare).toList());
         List<Message> vouches = overTheWire(events.stream().map(this::vouchWith).toList());
@@ -135,7 +166,7 @@ class AdmissionBenchmark {
                 var event = (CompactEvent) message;
                 node.buffer.receive(event.ref().creator(), event);
             }
-            node.host.pass(Pace.usualEventMillis(SEATS) * EVENTS_PER_TURN / SEATS);
+            node.host.pass(millis);
             node.buffer.tick(true);
             node.admitted.subList(before, node.admitted.size()).forEach(event -> vouching.admitted(event, 0));
         });
