@@ -72,11 +72,6 @@ final class Curve {
         finishAddition();
     }
 
-    /** As {@link Field#touch}, for what {@link #addProjective} reads, with either sign. */
-    long touchProjective(int addend) {
-        return field.touch(addend, ADDEND + 2);
-    }
-
     /** Adds what {@link #shelvePoint} left. */
     void addPoint(int[] points, int from) {
         field.fetch(MINUS, points, from, X);

@@ -71,16 +71,6 @@ final class DoubleField extends Field {
     }
 
     @Override
-    long touch(int firstPlace, int places) {
-        int last = SHELF + (firstPlace + places) * LIMBS - 1;
-        long rubbish = Double.doubleToRawLongBits(memory[last]);
-        for (int word = SHELF + firstPlace * LIMBS; word < last; word += WORDS_OF_A_LINE) {
-            rubbish ^= Double.doubleToRawLongBits(memory[word]);
-        }
-        return rubbish;
-    }
-
-    @Override
     void fetch(int register, int[] places, int from, int flip) {
         if (LANES == WIDE) {
             DoubleKernels.fetchEight(memory, at(register), SHELF, places, from, flip);

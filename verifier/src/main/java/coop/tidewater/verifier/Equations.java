@@ -248,7 +248,6 @@ public final class Equations {
             ofKnownKeys.setKey(0, lane, key, coefficients.challenge);
             ofKnownKeys.setBase(lane, coefficients.response);
         }
-        ofKnownKeys.prefetch(row.size());
         ofKnownKeys.sum(row.size());
         return holdingLanes() & wellFormed(row) & onCurve;
     }

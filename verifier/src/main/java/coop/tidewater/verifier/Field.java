@@ -23,8 +23,6 @@ abstract class Field {
     /** Vectors of so many lanes are fetched by permutations, and others by copies. */
     static final int WIDE = 8;
 
-    static final int WORDS_OF_A_LINE = 8;
-
     /** So far behind the array's header, a cache line begins. */
     static final int PADDING = 6;
 
@@ -64,9 +62,6 @@ abstract class Field {
     abstract void set(int register, int lane, long[] words);
 
     abstract void shelve(int place, int register, int lane);
-
-    /** Reads a word in each cache line of these places. Returns rubbish, which the caller must keep, or the reads are dropped. */
-    abstract long touch(int firstPlace, int places);
 
     /** Lane i gets what is on the shelf at {@code places[from + i] ^ flip}. */
     abstract void fetch(int register, int[] places, int from, int flip);

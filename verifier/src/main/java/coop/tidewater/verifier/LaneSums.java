@@ -40,20 +40,6 @@ final class LaneSums {
             Scalars.digits(digits, lane, LANES, scalar, widths);
         }
 
-        /** As {@link Field#touch}, for all that so many first lanes will add. */
-        long touch(int usedLanes) {
-            int windowsOfAPart = partBits / widths[0];
-            long rubbish = 0;
-            for (int window = 0; window < widths.length; window++) {
-                int table = window / windowsOfAPart * placesOfTable(widths[0]);
-                for (int lane = 0; lane < usedLanes; lane++) {
-                    rubbish ^= curve.touchProjective(
-                            tables[lane] + table + Math.abs(digits[window * LANES + lane]) * PROJECTIVE_ADDEND);
-                }
-            }
-            return rubbish;
-        }
-
         /** The first lanes add their digits at this bit of this part. The next as many add those of the next part, and so on. */
         void add(int firstPart, int bit, int ownLanes) {
             int tablePlaces = placesOfTable(widths[0]);
@@ -81,9 +67,6 @@ final class LaneSums {
     private final Term[] commitments = new Term[Equations.MAX_ROWS];
     private final int[] places = new int[LANES];
     private int rows;
-
-    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
-    private long touched;
 
     /** @param minusBase its addend */
     LaneSums(Curve curve, int firstPlace, int parts, int minusBase) {
@@ -162,11 +145,6 @@ final class LaneSums {
 
     void setCommitment(int row, int lane, int point, long[] weight) {
         commitments[row].set(lane, tablesOf(point), weight);
-    }
-
-    /** Tables that are kept have left the cache by their next use. In a loop that does nothing else, the misses overlap. */
-    void prefetch(int usedLanes) {
-        touched = keys[0].touch(usedLanes) ^ base.touch(usedLanes);
     }
 
     /** Into the working point of so many first lanes. The others get rubbish. */

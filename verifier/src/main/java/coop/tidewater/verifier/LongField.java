@@ -65,16 +65,6 @@ final class LongField extends Field {
     }
 
     @Override
-    long touch(int firstPlace, int places) {
-        int last = SHELF + (firstPlace + places) * LIMBS - 1;
-        long rubbish = memory[last];
-        for (int word = SHELF + firstPlace * LIMBS; word < last; word += WORDS_OF_A_LINE) {
-            rubbish ^= memory[word];
-        }
-        return rubbish;
-    }
-
-    @Override
     void fetch(int register, int[] places, int from, int flip) {
         if (LANES == WIDE) {
             LongKernels.fetchEight(memory, at(register), SHELF, places, from, flip);

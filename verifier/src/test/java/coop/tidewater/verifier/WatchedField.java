@@ -82,11 +82,6 @@ final class WatchedField extends Field {
     }
 
     @Override
-    long touch(int firstPlace, int places) {
-        return real.touch(firstPlace, places);
-    }
-
-    @Override
     void fetch(int register, int[] places, int from, int flip) {
         registers[register] = IntStream.range(from, from + LANES)
                 .map(lane -> shelf[places[lane] ^ flip])
