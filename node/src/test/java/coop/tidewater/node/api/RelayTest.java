@@ -2,7 +2,10 @@ package coop.tidewater.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.ledger.Cadence;
+import coop.tidewater.ledger.Ledger;
 import coop.tidewater.ledger.blocks.Receipts;
+import coop.tidewater.ledger.store.MemoryStore;
 import coop.tidewater.node.api.privacy.Visitor;
 import coop.tidewater.node.api.relay.Relay;
 import coop.tidewater.node.api.request.Asker;
@@ -39,7 +42,7 @@ class RelayTest implements Host, Asker {
     private static final Query.OfAccount PAYEE = new Query.OfAccount(1);
 
     private final ScriptedNode current = new ScriptedNode();
-    private final Relay relay = new Relay(current.ledger, this, ApiBudget.withAnyUplink());
+    private Relay relay = new Relay(current.ledger, this, ApiBudget.withAnyUplink());
     private final List<Request.Tagged> asked = new ArrayList<>();
     private final List<Response> answers = new ArrayList<>();
     private final Action payment = current.payment(0);
@@ -64,6 +67,16 @@ class RelayTest implements Host, Asker {
         assertThat(exchange(submit, receiptOf(payment))).isInstanceOf(Response.Receipted.class);
         assertThat(exchange(read, new Response.Value(current.ledger.read(PAYEE))))
                 .isInstanceOf(Response.Value.class);
+    }
+
+    /** As at a start, and while a snapshot is installed. */
+    @Test
+    void aNodeWithoutAStateRelaysToo() {
+        Ledger unloaded = Ledger.unloaded(
+                current.ledger.genesis(), new MemoryStore(), Runnable::run, Cadence.STANDARD, Ledger.KEEP_ALL_HISTORY);
+        relay = new Relay(unloaded, this, ApiBudget.withAnyUplink());
+
+        assertThat(exchange(submit, receiptOf(payment))).isInstanceOf(Response.Receipted.class);
     }
 
     @Test

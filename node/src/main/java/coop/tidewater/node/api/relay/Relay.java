@@ -140,7 +140,8 @@ public final class Relay {
             return turn;
         }
         int peer = relays.get(dice.nextInt(relays.size()));
-        Predicate<BlockHeader> isRecent = host.recentBlocks(ledger.roster());
+        Predicate<BlockHeader> isRecent =
+                host.recentBlocks(ledger.lineage().newest().roster());
         var rest = new ArrayList<Ticket>();
         var out = new Encoder().octet(Mesh.RELAYED_REQUESTS);
         for (Ticket ticket : turn) {
