@@ -174,7 +174,7 @@ test("a spare key brings an account back where there are no guardians", async ({
   await alice.counted();
   await lost.open("Account");
   await lost.pay(BOB, 900);
-  await expect(lost.log).toContainText("frozen or locked");
+  await expect(lost.log).toContainText(/Waiting: Pay 900 credits.*This device is being removed/);
   await alice.open("Account");
   await alice.pay(BOB, 10);
   await expect(alice.balance).toHaveText("990 credits");

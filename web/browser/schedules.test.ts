@@ -19,7 +19,9 @@ test("both sides of a swap happen with the last approval, and a deposit is held 
   await anns.card(CARD).getByText(NEW).click();
 
   await schedule({ "You pay them": "300", "They pay you": "100", "The schedule's name": "Swap" });
-  await expect(anns.page.getByRole("list", { name: "Scheduled" })).toContainText("Approved.");
+  await expect(anns.page.getByRole("list", { name: "Scheduled" })).toContainText(
+    `Your side has approved it. It also needs the approval of ${ben.number}`,
+  );
   expect(await balances()).toEqual([1000n, 1000n]);
   await bens.press("Review it");
   await expect(bens.dialog).toContainText("happen together, or not at all");

@@ -6,20 +6,24 @@ import {
   asMoved,
   type Forecast,
   hasKey,
+  idOf,
   isLocked,
   isSameDebt,
   isSameMotion,
   isSameName,
+  isSameRun,
   type Mandate,
   type Motion,
   mandateCalled,
   nameOf,
   type Operation,
+  type Schedule,
   type Verdict,
 } from "../src/index.ts";
 import { keyWords, mandateWords, motionWords, refusal, when } from "./words.ts";
 
 export const LOCKED = "The account is locked: it can be paid, and nothing can leave it.";
+export const LEAVING = "This device is being removed, so it can only vote.";
 export const VOTE_IS_OVER = "That vote is no longer open. It may have been carried already.";
 
 export const motionOf = (change: AccessChange & { kind: "vote" | "recover" }): Motion =>
@@ -140,6 +144,9 @@ export function wardOf(operation: Operation, verdict: Verdict): bigint | undefin
   return "treasury" in operation ? operation.treasury : "account" in operation ? operation.account : undefined;
 }
 
+export const isForSchedule = (motion: Motion, schedule: Schedule) =>
+  motion.kind === "grant" && motion.mandate.kind === "forRun" && isSameRun(motion.mandate.run, idOf(schedule));
+
 /** Whether what an officer has approved by that action still waits for the others. */
 export function isAwaited(approval: Operation, { votes }: Access): boolean {
   return votes.some(({ motion }) => {
@@ -174,6 +181,7 @@ export function isAwaited(approval: Operation, { votes }: Access): boolean {
         isSameMotion(motion, { kind: "rent", change: { ...change, name: motion.change.name } })
       );
     }
+    if (approval.kind === "approveSchedule") return isForSchedule(motion, approval.schedule);
     if (approval.kind === "settleEscrow") return isSameMotion(motion, { kind: "escrow", payout: approval.payout });
     return approval.kind === "adoptBylaws" && isSameMotion(motion, { kind: "bylaws", bylaws: approval.bylaws });
   });

@@ -17,7 +17,12 @@ export class AccountList {
 
   /** Adds it, unless the member has removed it. */
   suggest(account: bigint): void {
-    if (this.shelf.get(String(account)) === undefined) this.add(account);
+    if (!this.knows(account)) this.add(account);
+  }
+
+  /** Whether it is on the list, or has been removed. */
+  knows(account: bigint): boolean {
+    return this.shelf.get(String(account)) !== undefined;
   }
 
   isRemoved(account: bigint): boolean {

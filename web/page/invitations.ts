@@ -5,9 +5,11 @@ import {
   decode,
   draftInvitation,
   fateOf,
+  foldName,
   fromHex,
   InvitationDraft,
   invitationOf,
+  isSameName,
   type LinkOf,
   type Member,
   type Receipt,
@@ -32,7 +34,8 @@ export class Invitations {
     onSetback: Trying["onSetback"],
   ): Promise<{ link: LinkOf<"join">; forget: () => Promise<void> }> {
     await Shelf.recover();
-    const place = account === undefined ? name : `${name} ${account}`;
+    const written = account === undefined ? name : `${name} ${account}`;
+    const place = this.shelf.entries().find(([each]) => isSameName(each, written))?.[0] ?? foldName(written);
     const stored = this.shelf.get(place);
     const kept =
       stored ??

@@ -34,6 +34,8 @@ export interface Due extends Claim {
   readonly month?: bigint;
   /** A month that has not begun on this device. It can be paid, but is not owed yet, and cannot be collected. */
   readonly isAhead?: boolean;
+  /** A month that the ledger has written down by itself, and that no change of its rent alters. */
+  readonly isFixed?: boolean;
   /** The monthly payment of a rent, unless that has ended. */
   readonly mandate?: MandateTerms;
 }
@@ -89,9 +91,10 @@ export class Dues {
   /**
    * `owed` has the invoices that are not yet accepted. `promised` has the rents of those from whom the account has never
    * collected, and who have accepted none of its own, since anybody can set one up.
+   * @param looksAhead also gives the months that have yet to begin, as `payable` does
    */
-  async receivables(): Promise<{ owed: Due[]; promised: Due[] }> {
-    const all = await this.#steadily(sorts.claims, () => this.rents.toIt());
+  async receivables(looksAhead = false): Promise<{ owed: Due[]; promised: Due[] }> {
+    const all = await this.#steadily(sorts.claims, () => this.rents.toIt(), looksAhead);
     if (!all.some(({ kind }) => kind === "rent")) return { owed: all, promised: [] };
     const accepted: ReadonlySet<bigint | undefined> = await this.acceptedTenants();
     const isOwed = ({ kind, debtor }: Due) => kind !== "rent" || accepted.has(debtor);
@@ -175,7 +178,7 @@ export class Dues {
     looksAhead = false,
   ): Promise<Due[]> {
     const dues = new Map<string, Due>();
-    const add = (party: bigint | undefined, slot: bigint, claim: Claim) => {
+    const add = (party: bigint | undefined, slot: bigint, claim: Claim & Pick<Due, "isFixed">) => {
       const [name, isRent] = [foldName(claim.name), slot > REFUND];
       const named = (isRent ? (rents.get(party) ?? []) : [])
         .flatMap(({ mandate }) => mandate ?? [])
@@ -207,12 +210,22 @@ export class Dues {
         for (const each of months) {
           const amount = amountOfMonth(rent, each);
           const consent = isAgreed(rent, each) ? "accepted" : "offered";
-          const claim = { name: rent.name, amount, paid: 0n, forgiven: 0n, day: firstDayOf(each), secret: 0n };
+          // Nothing is due before the rent begins.
+          const [first, start] = [firstDayOf(each), rent.steps[0]?.day ?? 0n];
+          const claim = {
+            name: rent.name,
+            amount,
+            paid: 0n,
+            forgiven: 0n,
+            day: start > first ? start : first,
+            secret: 0n,
+          };
           if (amount > 0n) add(party, slotOf(each), { ...claim, consent });
         }
       }
     }
-    for (const { key, value } of await this.#lists.byClaimKey(sort)) add(key.party, key.slot, value);
+    for (const { key, value } of await this.#lists.byClaimKey(sort))
+      add(key.party, key.slot, key.slot > REFUND ? { ...value, isFixed: true } : value);
     return [...dues.values()].filter(({ isAhead }) => looksAhead || !isAhead);
   }
 }

@@ -169,6 +169,11 @@ export class Outbox {
     return this.#receipts.lastPaid(await this.member.asUnderstood(operation, this.options), this.member.account);
   }
 
+  /** The same of any payment, also one that the ledger makes only once. */
+  lastDone(operation: Operation): Promise<Paid | undefined> {
+    return this.#receipts.lastDone(operation, this.member.account);
+  }
+
   /** Sends, and waits for the action's fate. */
   async act(operation: Operation, after?: Paid, sending: Sending = {}): Promise<Errand> {
     return (await this.send(operation, after, sending)).settled;

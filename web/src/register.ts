@@ -12,7 +12,7 @@ import type { Member } from "./member.ts";
 import { accountName } from "./names.ts";
 import { provePossession } from "./new-key.ts";
 import type { Outcome } from "./outcome.ts";
-import { foldName, isSameName } from "./payment-name.ts";
+import { foldName } from "./payment-name.ts";
 import { queries, type Reading } from "./queries.ts";
 import type { Coop } from "./quotas.ts";
 import { PersonsName } from "./run-id.ts";
@@ -69,6 +69,8 @@ export interface RegisterPlan {
   readonly rows: readonly Planned[];
   /** Of the rows that have no account yet: how many they are, what the steward pays, and what they take of the ceiling. */
   readonly fresh: { readonly count: number; readonly net: bigint; readonly backed: bigint };
+  /** Those of them for whose name the steward has opened an account under another register's name. */
+  readonly namesakes: readonly { readonly name: string; readonly account: bigint; readonly register: string }[];
 }
 
 /** What the links follow from. Keep the first: a steward's key may change, and some browsers never give one signature twice. */
@@ -98,7 +100,9 @@ export async function planRegister(
   const own = (await client.readNewest([queries.account(steward.account)], trying))[0]?.value;
   if (!own?.steward) throw refusal("only a steward may enrol members");
   const rows = withSeeds(people, secret, register);
-  await noteOpened(steward, own, { register, rows }, trying);
+  const openings = await openingsOf(steward, own, trying);
+  await noteOpened(steward, rows, openings.get(foldName(register))?.lines ?? new Map());
+  openings.delete(foldName(register));
 
   const fresh = rows.filter(({ opened }) => !opened);
   const net = fresh.reduce((sum, { balance }) => sum + balance, 0n);
@@ -117,7 +121,12 @@ export async function planRegister(
     throw refusal(
       `the debts and limits come to ${unit.format(backed)}, and the co-op's ceiling has room for ${unit.format(room)}`,
     );
-  return { register, rows, fresh: { count: fresh.length, net, backed } };
+  return {
+    register,
+    rows,
+    fresh: { count: fresh.length, net, backed },
+    namesakes: await namesakesOf(rows, secret, openings),
+  };
 }
 
 /**
@@ -148,20 +157,37 @@ function withSeeds(people: readonly RegisterRow[], secret: Uint8Array, register:
   });
 }
 
-async function noteOpened(
-  { client, account }: Member,
-  own: Account,
-  { register, rows }: Omit<RegisterPlan, "fresh">,
-  trying: Trying,
-): Promise<void> {
-  const unmatched = new Map<string, Line>();
+/** By a register's folded name, the lines of the accounts that it has opened, each by its ticket's mark. */
+type Openings = Map<string, { readonly register: string; readonly lines: Map<string, Line> }>;
+
+async function openingsOf({ client, account }: Member, own: Account, trying: Trying): Promise<Openings> {
+  const openings: Openings = new Map();
   for await (const page of rowsBefore(client, account, own, trying)) {
     for (const { line } of page) {
-      const [, name = "", mark] = REFERENCE.exec(line.reference) ?? [];
-      if (mark && line.number !== undefined && line.verdict === "done" && isSameName(name, register))
-        unmatched.set(mark, line);
+      const [, register = "", mark] = REFERENCE.exec(line.reference) ?? [];
+      if (!mark || line.number === undefined || line.verdict !== "done") continue;
+      const found = openings.get(foldName(register)) ?? { register, lines: new Map<string, Line>() };
+      openings.set(foldName(register), found);
+      found.lines.set(mark, line);
     }
   }
+  return openings;
+}
+
+async function namesakesOf(rows: readonly Planned[], secret: Uint8Array, others: Openings) {
+  const namesakes: RegisterPlan["namesakes"][number][] = [];
+  for (const { register, lines } of others.values()) {
+    for (const [index, { name, seed }] of withSeeds(rows, secret, register).entries()) {
+      if (rows[index]?.opened) continue;
+      if (index % KEYS_BETWEEN_PAUSES === 0) await pause(0);
+      const line = lines.get(markOf(new SigningKey(seed)));
+      if (line) namesakes.push({ name, account: line.counterparty, register });
+    }
+  }
+  return namesakes;
+}
+
+async function noteOpened({ client }: Member, rows: readonly Planned[], unmatched: Map<string, Line>): Promise<void> {
   for (const [index, row] of rows.entries()) {
     if (unmatched.size === 0) return;
     if (index % KEYS_BETWEEN_PAUSES === 0) await pause(0);

@@ -1,4 +1,5 @@
 import {
+  type Access,
   accountName,
   hasKey,
   isLocked,
@@ -7,11 +8,11 @@ import {
   provePossession,
   spendable,
 } from "../../src/index.ts";
-import { LOCKED } from "../access-words.ts";
+import { LEAVING, LOCKED } from "../access-words.ts";
 import { Card, Loaded, useNow } from "../parts.tsx";
 import { bounceOf } from "../rents.ts";
 import type { Session } from "../session.ts";
-import { credits, figure, KEEP_THE_KEY, setbackWords, span, when } from "../words.ts";
+import { credits, figure, KEEP_THE_KEY, motionWords, setbackWords, span, when } from "../words.ts";
 import { Code } from "./codes.tsx";
 import { Who } from "./payee.tsx";
 
@@ -79,6 +80,12 @@ export function Balance({ session }: { session: Session }) {
           {figure(reading.position)}.
         </small>
       )}
+      {!name && access && !access.board.areOfficers && (access.keys.length > 1 || record?.openedWith) && (
+        <small>
+          If a steward has vouched for your name, this device lacks it. Make a request on a device that has it, and open
+          that link here. Or ask your steward again.
+        </small>
+      )}
       {record?.isClosed && <p role="status">This account is closed. It can still pay out what it has.</p>}
       {record?.frozen && (
         <p role="alert">
@@ -94,9 +101,24 @@ export function Balance({ session }: { session: Session }) {
   );
 }
 
+function VoteNews({ session, access }: { session: Session; access: Access }) {
+  const { votes } = access;
+  const voter = session.voterIn(access, session.account);
+  const own = votes.every((vote) => vote.voter === voter) ? votes[0]?.motion : undefined;
+  const leaves = votes.some(({ motion }) => motion.kind === "grant") ? ", or to move or close it" : "";
+  return (
+    <p class={own ? "notice" : "notice bad"}>
+      {own
+        ? `This device's key has asked to ${motionWords(own, access)}.`
+        : `Somebody has asked to lock your account, or to change who can use it${leaves}.`}{" "}
+      <a href="#keys">See the vote</a>
+    </p>
+  );
+}
+
 /** What the member must hear of, whatever they are looking at. */
 export function News({ session }: { session: Session }) {
-  const { arrived, mayBeMore, access, own } = session;
+  const { arrived, mayBeMore, access, own, leavesAt } = session;
   const lines = session.passbook.rows.value.map(({ line }) => line);
   const bounces = own ? monthliesOf(own.record, own.time).flatMap((rent) => bounceOf(rent, lines) ?? []) : [];
   return (
@@ -128,12 +150,13 @@ export function News({ session }: { session: Session }) {
             <Who session={session} account={counterparty} />.
           </p>
         ))}
-        {access && access.votes.length > 0 && !access.board.areOfficers && location.hash !== "#keys" && (
+        {leavesAt !== undefined && (
           <p class="notice bad">
-            Somebody has asked to lock your account, or to change who can use it
-            {access.votes.some(({ motion }) => motion.kind === "grant") && ", or to move or close it"}.{" "}
-            <a href="#keys">See the vote</a>
+            {LEAVING} It cannot pay, post or read closed spaces, and is shut out at {when(leavesAt)}.
           </p>
+        )}
+        {access && access.votes.length > 0 && !access.board.areOfficers && location.hash !== "#keys" && (
+          <VoteNews session={session} access={access} />
         )}
       </div>
     </>

@@ -1,4 +1,5 @@
 /** For whoever is paid monthly: who has paid, who has not, and collecting what is due. */
+
 import { computed, type ReadonlySignal, type Signal, signal } from "@preact/signals";
 import {
   accountName,
@@ -8,13 +9,14 @@ import {
   localMonthOf,
   MAX_AGE_MILLIS,
   queries,
-  type Tenancy,
 } from "../../src/index.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { accountsIn, Field, Form, LongList, useWatched } from "../parts.tsx";
-import { isDue, rentWords } from "../rents.ts";
+import { refusalOf } from "../refusals.ts";
+import { stepsWords } from "../rent-words.ts";
+import { rentWords, type Standing, standingsOf } from "../rents.ts";
 import type { Session } from "../session.ts";
-import { complaint, counted, credits, figure, monthWords, refusal, when } from "../words.ts";
+import { complaint, counted, credits, figure, monthWords, when } from "../words.ts";
 import { Who } from "./payee.tsx";
 
 const REFRESH_MILLIS = 15_000;
@@ -25,33 +27,42 @@ const NAMED_FAILURES = 5;
 interface Payer {
   readonly account: bigint;
   /** Those to the member. */
-  readonly rents: readonly Tenancy[];
+  readonly rents: readonly Standing[];
   readonly time: bigint;
 }
 
-/** Those accounts, and then all others who have a monthly payment to the member. */
-async function readPayers(session: Session, accounts: readonly bigint[]): Promise<Payer[]> {
-  const { time } = await session.connection.read(queries.card(session.account));
-  const tenants = new Map<bigint, Tenancy[]>();
-  for (const { party, rent, mandate } of await session.duesOf(session.account).rents.toIt()) {
-    // The mandate of a rent on the landlord's terms is for its ceiling.
-    const amount = rent.steps[0]?.amount ?? 0n;
-    if (mandate)
-      tenants.set(party, [...(tenants.get(party) ?? []), { held: false, hasBegun: false, ...mandate, amount }]);
-  }
-  return [...new Set([...accounts, ...tenants.keys()])].map((account) => ({
-    account,
-    rents: tenants.get(account) ?? [],
-    time,
-  }));
+function grouped<T>(items: readonly T[], partyOf: (item: T) => bigint | undefined): Map<bigint | undefined, T[]> {
+  const groups = new Map<bigint | undefined, T[]>();
+  for (const item of items) if (!groups.get(partyOf(item))?.push(item)) groups.set(partyOf(item), [item]);
+  return groups;
 }
 
+/** Those accounts, and then all others who have a rent to the member, or owe a month of one. */
+async function readPayers(session: Session, accounts: readonly bigint[], only?: bigint): Promise<Payer[]> {
+  const { time } = await session.connection.read(queries.card(session.account));
+  const dues = session.duesOf(session.account, only);
+  const rents = grouped(await dues.rents.toIt(), ({ party }) => party);
+  const { owed, promised } = await dues.receivables(true);
+  const months = grouped(
+    [...owed, ...promised].filter(({ kind }) => kind === "rent"),
+    ({ debtor }) => debtor,
+  );
+  return [...new Set([...accounts, ...rents.keys(), ...months.keys()])].flatMap((account) =>
+    account === undefined
+      ? []
+      : { account, rents: standingsOf(rents.get(account) ?? [], months.get(account) ?? []), time },
+  );
+}
+
+const hasMandate = ({ rents }: Payer) => rents.some(({ mandate }) => mandate);
+
 /** Why something that the member may expect cannot be collected. */
-function obstaclesOf({ account, rents }: Payer): string[] {
-  if (rents.length === 0) return [`${accountName(account)} has no monthly payment to you.`];
-  return rents
-    .filter(({ held }) => held)
-    .map(({ name }) => `${accountName(account)} must confirm “${name}”, since the device that set it up is gone.`);
+function obstaclesOf(payer: Payer): string[] {
+  const who = accountName(payer.account);
+  if (!hasMandate(payer)) return [`${who} has no monthly payment to you.`];
+  return payer.rents
+    .filter(({ mandate }) => mandate?.held)
+    .map(({ name }) => `${who} must confirm “${name}”, since the device that set it up is gone.`);
 }
 
 function whyNothingIsDue(session: Session, payers: readonly Payer[]): string {
@@ -65,21 +76,20 @@ function whyNothingIsDue(session: Session, payers: readonly Payer[]): string {
 }
 
 /** This month's, and all that is owed from before. */
-async function collectionsFrom(session: Session, payers: readonly Payer[]): Promise<Collection[]> {
-  const named = new Set<bigint | undefined>(payers.map((payer) => payer.account));
-  const { owed, promised } = await session
-    .duesOf(session.account, payers.length === 1 ? payers[0]?.account : undefined)
-    .receivables();
-  return [...owed, ...promised]
-    .filter(({ debtor, mandate }) => named.has(debtor) && !mandate?.held)
-    .flatMap((due) => collectionOfDue(due) ?? []);
-}
+const collectionsFrom = (payers: readonly Payer[]): Collection[] =>
+  payers
+    .toSorted((one, other) => Number(one.account - other.account))
+    .flatMap(({ rents }) => rents.flatMap(({ owed }) => owed))
+    .flatMap((due) => (due.mandate?.held ? [] : (collectionOfDue(due) ?? [])));
 
 async function reviewCollection(session: Session, accounts: readonly bigint[]): Promise<Question> {
   if (accounts.length === 0) throw new RangeError("Name an account to collect from.");
-  const payers = (await readPayers(session, accounts)).slice(0, accounts.length);
-  if (payers.length <= FEW) for (const { account, rents } of payers) if (rents.length > 0) session.payers.add(account);
-  const [all, obstacles] = [await collectionsFrom(session, payers), payers.flatMap(obstaclesOf)];
+  const payers = (await readPayers(session, accounts, accounts.length === 1 ? accounts[0] : undefined)).slice(
+    0,
+    accounts.length,
+  );
+  if (payers.length <= FEW) for (const { account } of payers.filter(hasMandate)) session.payers.add(account);
+  const [all, obstacles] = [collectionsFrom(payers), payers.flatMap(obstaclesOf)];
   if (all.length === 0) {
     const others = payers.filter((payer) => obstaclesOf(payer).length === 0);
     throw new RangeError([...obstacles, ...(others.length > 0 ? [whyNothingIsDue(session, others)] : [])].join(" "));
@@ -159,7 +169,7 @@ async function collectInTurn(session: Session, due: readonly Collection[]): Prom
 
 function failureOf({ rent, fate }: Collected): string[] {
   const verdict = fate.kind === "receipted" ? fate.entry.receipt.inclusion.outcome.verdict : undefined;
-  const reason = verdict ? refusal(verdict) : "It has no receipt. It is safe to collect again.";
+  const reason = verdict ? refusalOf(rent, verdict) : "It has no receipt. It is safe to collect again.";
   return verdict === "done" || verdict === "not due"
     ? []
     : [`From ${accountName(rent.payer)}, for “${rent.name}”: ${reason}`];
@@ -174,6 +184,7 @@ async function collectTogether(session: Session, due: readonly Collection[], ans
       `${figure(due.length - failures.length)} of ${figure(due.length)} are paid. The others are under “Owed to you”. ${failures.slice(0, NAMED_FAILURES).join(" ")}`,
     );
   }
+  session.bulk.value = { what: `Collect ${counted(due.length, "payment")}`, state: "done" };
 }
 
 export function Collect({ session }: { session: Session }) {
@@ -198,7 +209,7 @@ export function Collect({ session }: { session: Session }) {
   );
 }
 
-const isSettled = ({ rents, time }: Payer) => rents.length > 0 && !rents.some((rent) => isDue(rent, time));
+const isSettled = (payer: Payer) => hasMandate(payer) && payer.rents.every(({ owed }) => owed.length === 0);
 
 async function readTenants(session: Session, known: readonly bigint[]) {
   const payers = await readPayers(session, known);
@@ -276,22 +287,33 @@ function PayerRows({ session, payers, title, about }: PayerListProps) {
           (one, other) => Number(isSettled(one)) - Number(isSettled(other)) || Number(one.account - other.account),
         )}
       >
-        {({ account, rents, time }) => (
-          <li key={String(account)}>
+        {(payer) => (
+          <li key={String(payer.account)}>
             <span class="grow">
-              <Who session={session} account={account} />
-              {rents.length === 0 && <small class="bad">They no longer have a monthly payment to you.</small>}
-              {rents.map((rent) => (
-                <small key={rent.name} class={isDue(rent, time) ? "bad" : ""}>
-                  <bdi>“{rent.name}”</bdi>, {credits(rent.amount)}. {rentWords(rent, time)}
-                  {rent.held && " They must confirm it, since the device that set it up is gone."}
-                </small>
+              <Who session={session} account={payer.account} />
+              {!hasMandate(payer) && <small class="bad">They no longer have a monthly payment to you.</small>}
+              {payer.rents.map((standing) => (
+                <RentRow key={standing.name} standing={standing} time={payer.time} />
               ))}
             </span>
-            {rents.length === 0 && <Form button="Hide" quiet onSubmit={() => session.payers.remove(account)} />}
+            {payer.rents.length === 0 && (
+              <Form button="Hide" quiet onSubmit={() => session.payers.remove(payer.account)} />
+            )}
           </li>
         )}
       </LongList>
     </>
+  );
+}
+
+function RentRow({ standing, time }: { standing: Standing; time: bigint }) {
+  const { name, owed, mandate, rent } = standing;
+  const steps = rent?.steps.filter(({ amount }) => amount > 0n) ?? [];
+  return (
+    <small class={owed.length > 0 ? "bad" : ""}>
+      <bdi>“{name}”</bdi>. {rentWords(standing, mandate?.hasBegun === true, time)}
+      {rent && steps.length > 0 && ` It is ${stepsWords({ ...rent, steps })}.`}
+      {mandate?.held && " They must confirm it, since the device that set it up is gone."}
+    </small>
   );
 }

@@ -74,6 +74,11 @@ function Options({ offers, chosen, amount, reference, children }: Props) {
         !isRentsName,
       )}
       {chosen.value === NONE && children}
+      {chosen.value && chosen.value !== NONE && reference && !isSameName(chosen.value.name, reference) && (
+        <p>
+          It is paid under that debt's name, so your reference <bdi>“{reference}”</bdi> is not sent.
+        </p>
+      )}
     </fieldset>
   );
 }

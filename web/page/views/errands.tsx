@@ -3,17 +3,18 @@ import {
   accountName,
   type Entry,
   type Errand,
+  isLocked,
   type Operation,
   pollOfTerm,
   queries,
   sorts,
 } from "../../src/index.ts";
-import { isAwaited, isInEffect, motionOf, standingWords, VOTE_IS_OVER, wardOf } from "../access-words.ts";
+import { isAwaited, isInEffect, LEAVING, motionOf, standingWords, VOTE_IS_OVER, wardOf } from "../access-words.ts";
 import { ConfirmedForm } from "../confirmation.tsx";
 import { ReceiptButton, useLoaded, useWatched } from "../parts.tsx";
-import { rentRefusal } from "../rent-words.ts";
-import type { Session } from "../session.ts";
-import { actionWords, credits, figure, refusal, setbackWords, when } from "../words.ts";
+import { causeOf, refusalOf } from "../refusals.ts";
+import type { Bulk, Session } from "../session.ts";
+import { actionWords, counted, credits, figure, refusal, setbackWords, when } from "../words.ts";
 import { choiceWords } from "./polls.tsx";
 
 interface Report {
@@ -22,18 +23,27 @@ interface Report {
   readonly detail: string;
 }
 
+/** What the page has read since. */
+interface Findings {
+  /** The present access of the account that a vote was on. A vote's receipt says only that it was counted. */
+  readonly voted: Access | undefined;
+  /** Of a refusal. */
+  readonly cause: string | undefined;
+  readonly isLeaving: boolean;
+}
+
 /** The only place that says "Saved", and it needs a verified receipt to say it. */
-function report({ action, fate, givenUp }: Errand, voted: Access | undefined): Report {
+function report({ action, fate, givenUp }: Errand, { voted, cause, isLeaving }: Findings): Report {
   switch (fate.kind) {
     case "waiting": {
       const patience = `Do not do it again: this page keeps trying, and it cannot happen twice. It lapses at ${when(action.expiry)}.`;
-      const detail = fate.setback
-        ? `${setbackWords(fate.setback)} ${patience}`
-        : "The co-ops' nodes are agreeing on it.";
+      const { setback } = fate;
+      const why = isLeaving && setback?.reason === "frozen" ? LEAVING : setback && setbackWords(setback);
+      const detail = why ? `${why} ${patience}` : "The co-ops' nodes are agreeing on it.";
       return { tone: "waiting", headline: "Waiting", detail };
     }
     case "receipted":
-      return receiptReport(fate.entry, voted);
+      return receiptReport(fate.entry, voted, cause);
     case "expired":
       return {
         tone: "bad",
@@ -65,8 +75,7 @@ function report({ action, fate, givenUp }: Errand, voted: Access | undefined): R
   }
 }
 
-/** @param voted the present access of the account that a vote was on. A vote's receipt says only that it was counted */
-function receiptReport(entry: Entry, voted: Access | undefined): Report {
+function receiptReport(entry: Entry, voted: Access | undefined, cause: string | undefined): Report {
   const { operation } = entry.action;
   const { outcome, position } = entry.receipt.inclusion;
   const time = when(entry.receipt.block.header.time);
@@ -94,11 +103,21 @@ function receiptReport(entry: Entry, voted: Access | undefined): Report {
   }
   if (outcome.verdict === "unfit change" && operation.kind === "vote" && operation.motion.kind === "withdraw")
     return { tone: "bad", headline: "Too late", detail: `${VOTE_IS_OVER} Nothing was taken back.` };
+  if (operation.kind === "sendSchedule" && outcome.verdict === "not approved") {
+    const detail = `At ${time} not every payer had approved it, so nothing was paid. The last approval sends it.`;
+    return { tone: "waiting", headline: "Not sent yet", detail };
+  }
+  if (operation.kind === "sendSchedule" && outcome.verdict === "already paid")
+    return { tone: "good", headline: "Done before", detail: "Somebody else has sent it. It is paid once." };
+  if (operation.kind === "sendSchedule" && outcome.skippedRows?.length) {
+    const detail = `The ledger has left out ${counted(outcome.skippedRows.length, "row")}. See the statement. ${checked}`;
+    return { tone: "bad", headline: "Paid in part", detail };
+  }
   if (outcome.verdict !== "done") {
     return {
       tone: "bad",
       headline: "Refused",
-      detail: `${(operation.kind === "changeRent" ? rentRefusal : refusal)(outcome.verdict)} Nothing was ${outcome.verdict === "payer short" ? "paid" : "changed"}.`,
+      detail: `${cause ?? refusalOf(operation, outcome.verdict)} Nothing was ${outcome.verdict === "payer short" ? "paid" : "changed"}.`,
     };
   }
   if (operation.kind !== "vote" && operation.kind !== "recover") {
@@ -114,6 +133,8 @@ function receiptReport(entry: Entry, voted: Access | undefined): Report {
 function creation({ action, receipt }: Entry): string {
   const { created } = receipt.inclusion.outcome;
   if (created !== undefined && action.operation.kind === "enrol") return `Their account is ${accountName(created)}. `;
+  if (action.operation.kind === "proposeSchedule" || action.operation.kind === "approveSchedule")
+    return "Nothing is paid until the schedule is sent. ";
   const isSpace = action.operation.kind === "createSpace" || action.operation.kind === "createClosedSpace";
   return created !== undefined && isSpace ? `It is space ${created}. ` : "";
 }
@@ -157,11 +178,17 @@ async function plainerWords({ connection }: Session, operation: Operation): Prom
 function ErrandView({ session, errand }: { session: Session; errand: Errand }) {
   const { fate, givenUp } = errand;
   const { operation } = errand.action;
-  const ward = fate.kind === "receipted" ? wardOf(operation, fate.entry.receipt.inclusion.outcome.verdict) : undefined;
+  const verdict = fate.kind === "receipted" ? fate.entry.receipt.inclusion.outcome.verdict : undefined;
+  const ward = verdict && wardOf(operation, verdict);
+  const cause = useLoaded(async () => verdict && causeOf(session, operation, verdict), [verdict]).value;
   const voted = useWatched(async () => (ward === undefined ? undefined : session.readAccess(ward)), [ward]).value
     ?.access;
   const plainer = useLoaded(() => plainerWords(session, operation)).value;
-  const { tone, headline, detail } = report(errand, voted);
+  const { tone, headline, detail } = report(errand, {
+    voted,
+    cause,
+    isLeaving: session.leavesAt !== undefined && !isLocked(session.access as Access),
+  });
   return (
     <div class={`errand is-${tone}`}>
       <span class="grow">
@@ -185,9 +212,43 @@ function ErrandView({ session, errand }: { session: Session; errand: Errand }) {
   );
 }
 
+function bulkReport(state: Bulk["state"]): Report {
+  if (state === "done")
+    return {
+      tone: "good",
+      headline: "Saved",
+      detail: "The receipt of each has been checked. Those of payments are on the statement.",
+    };
+  return state === "waiting"
+    ? {
+        tone: "waiting",
+        headline: "Waiting",
+        detail: "Keep this page open. If it is closed, it is safe to do the same again.",
+      }
+    : { tone: "bad", headline: "Not finished", detail: state.failure };
+}
+
+function BulkView({ session, what, state }: Bulk & { session: Session }) {
+  const { tone, headline, detail } = bulkReport(state);
+  return (
+    <div class={`errand is-${tone}`}>
+      <span class="grow">
+        <strong class={tone}>{headline}:</strong> {what}
+        <small>{detail}</small>
+      </span>
+      {state !== "waiting" && (
+        <button type="button" class="link" onClick={() => (session.bulk.value = undefined)}>
+          Close
+        </button>
+      )}
+    </div>
+  );
+}
+
 export function Errands({ session }: { session: Session }) {
   return (
     <div class="errands" role="log" aria-label="Your actions">
+      {session.bulk.value && <BulkView session={session} {...session.bulk.value} />}
       {session.errands.value.map((errand) => (
         <ErrandView key={errand.id} session={session} errand={errand} />
       ))}

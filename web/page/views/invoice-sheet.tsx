@@ -6,8 +6,8 @@ import { Field, type Fields, Folded } from "../parts.tsx";
 import { dayIn } from "../rent-words.ts";
 import type { Governed } from "../session.ts";
 import { rowsIn, totalOf } from "../sheet.ts";
-import { counted, credits, figure, refusal } from "../words.ts";
-import { PaymentsField, Progress, requireAllHold } from "./sheet-field.tsx";
+import { counted, credits, figure } from "../words.ts";
+import { PaymentsField, Progress, reportSheet } from "./sheet-field.tsx";
 
 async function review({ session, account }: Governed, field: Fields, data: FormData): Promise<Question> {
   const [rows, answered] = [await rowsIn(data), signal(0)];
@@ -35,7 +35,7 @@ async function review({ session, account }: Governed, field: Fields, data: FormD
       const results = await session.outbox.bill(unsent, () => answered.value++);
       answered.value = 0;
       session.refresh().catch(() => {});
-      requireAllHold(results, (verdict) => verdict !== "done" && refusal(verdict));
+      await reportSheet(session, results, `Send ${counted(unsent.length, "invoice")}`);
     },
   };
 }

@@ -1,14 +1,5 @@
 /** Who may act for the member's account, and the accounts that the member is a guardian or an officer of. */
-import {
-  accountName,
-  awaitsKey,
-  equal,
-  hasReader,
-  parseAccountName,
-  sorts,
-  toHex,
-  votingKey,
-} from "../../src/index.ts";
+import { accountName, awaitsKey, equal, parseAccountName, sorts, toHex, votingKey } from "../../src/index.ts";
 import { Card, Field, type Fields, Form, useLoaded, useWatched } from "../parts.tsx";
 import type { Governed, Session } from "../session.ts";
 import { credits, keyWords, NO_TRUSTEE } from "../words.ts";
@@ -120,11 +111,16 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
     const ward = await session.readAccess(account).catch((error) => {
       if (error.message !== NO_TRUSTEE) throw error;
     });
-    return { ward, treasury: ward?.access.board.areOfficers ? await session.read(account) : undefined };
+    const isReader = ward && (await session.isReaderOf(ward));
+    return {
+      ward,
+      isReader,
+      books: isReader || ward?.access.board.areOfficers ? await session.read(account) : undefined,
+    };
   };
   const seen = useWatched(look, [session.receipts]).value;
   if (!seen) return null;
-  const { ward, treasury } = seen;
+  const { ward, isReader, books } = seen;
   const remove = () => {
     session.wards.remove(account);
     location.hash = "keys";
@@ -139,17 +135,16 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
     );
   }
   const { access } = ward;
+  const treasury = access.board.areOfficers ? books : undefined;
   const named = access.board.trustees.find((trustee) => trustee.account === session.account);
   const isTrustee = named !== undefined;
   const voting = named && session.access && votingKey(session.access, named.key);
   return (
-    <Card title={`${access.board.areOfficers ? "Treasury" : "In your care:"} ${accountName(account)}`}>
+    <Card
+      title={`${access.board.areOfficers ? "Treasury" : isReader && !isTrustee ? "The books of" : "In your care:"} ${accountName(account)}`}
+    >
       {!isTrustee && (
-        <p class="notice">
-          {hasReader(access, session.account)
-            ? "You may read it, and have no vote."
-            : "You have no vote on it any more."}
-        </p>
+        <p class="notice">{isReader ? "You may read it, and have no vote." : "You have no vote on it any more."}</p>
       )}
       {voting && !equal(voting, session.key.publicKey) && (
         <p class="notice">
@@ -157,8 +152,8 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
           this one votes once that has taken effect.
         </p>
       )}
-      {treasury && <p>It holds {credits(treasury.record.balance)}.</p>}
-      {!access.board.areOfficers && access.votes.length > 0 && (
+      {books && <p>It holds {credits(books.record.balance)}.</p>}
+      {isTrustee && !access.board.areOfficers && access.votes.length > 0 && (
         <p>Any device may be a thief's. Speak to the owner before you agree to anything.</p>
       )}
       <Votes {...ward} />
@@ -182,7 +177,7 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
           </details>
         </>
       )}
-      {treasury && <Books session={session} account={account} />}
+      {books && <Books session={session} account={account} />}
       {hide}
     </Card>
   );
@@ -190,14 +185,19 @@ function Ward({ session, account }: { session: Session; account: bigint }) {
 
 function AddWard({ session }: { session: Session }) {
   const add = async (field: Fields) => {
-    const { account, access } = await session.readAccess(parseAccountName(field("account")));
-    if (session.voterIn(access) === undefined && !hasReader(access, session.account)) throw new RangeError(NO_TRUSTEE);
-    session.wards.add(account);
+    const ward = await session.readAccess(parseAccountName(field("account")));
+    if (session.voterIn(ward.access) === undefined && !(await session.isReaderOf(ward)))
+      throw new RangeError(NO_TRUSTEE);
+    session.wards.add(ward.account);
   };
   return (
     <Card title="Are you a guardian or an officer?">
       <Form button="Show it" quiet onSubmit={add}>
-        <Field label="Of which account" name="account" hint="Or a treasury that has named you as its reader." />
+        <Field
+          label="Of which account"
+          name="account"
+          hint="Or one that has named you as its reader. Those are on no list, so ask for its number."
+        />
       </Form>
       <AccountRoll
         session={session}

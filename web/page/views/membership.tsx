@@ -1,15 +1,19 @@
 /** Moving to another co-op, closing an account, and saving all that the ledger holds of it. */
+
 import {
   accountName,
   exportAccount,
   exportAsJson,
   firstKey,
+  isStated,
   parseAccountName,
   queries,
   sorts,
 } from "../../src/index.ts";
 import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { Card, download, Field, type Fields, Form, wholeNumber } from "../parts.tsx";
+import { stepsWords } from "../rent-words.ts";
+import { escrowWords, holdWords } from "../schedule-words.ts";
 import type { Governed } from "../session.ts";
 import { counted, credits } from "../words.ts";
 import { reviewChange, VoteButton } from "./change.tsx";
@@ -84,11 +88,13 @@ export function AskToLeave({ session, account, access, record }: Governed) {
 }
 
 async function reviewClosing({ session, account }: Governed): Promise<Question> {
-  const [{ record }, debts, claims, wards] = await Promise.all([
+  const [{ record }, debts, claims, wards, rents, escrows] = await Promise.all([
     session.read(account),
     session.duesOf(account).owedBy(),
     session.duesOf(account).owedTo(),
     session.connection.read(queries.entries(sorts.wards, account, 0n)),
+    session.duesOf(account).rents.byIt(),
+    session.duesOf(account).schedules.escrows(),
   ]);
   if (record.balance < 0n) throw new RangeError(`It has ${credits(record.balance)}, and cannot be closed below zero.`);
   const named = wards.value?.entries.map(({ key }) => accountName(key)) ?? [];
@@ -96,13 +102,22 @@ async function reviewClosing({ session, account }: Governed): Promise<Question> 
     record.balance > 0n && `It has ${credits(record.balance)}, which you can pay out afterwards too.`,
     debts.length > 0 && `It has ${counted(debts.length, "debt")}. Closing forgives none.`,
     claims.length > 0 && `It has ${counted(claims.length, "claim")} on others, which can still be paid.`,
+    ...rents.map(({ party, rent }) =>
+      isStated(rent)
+        ? `The rent “${rent.name}” to ${accountName(party)} goes on: ${stepsWords(rent)}. Only its collection stops, and each month is owed until it ends. To end it, give notice under Rents.`
+        : `“${rent.name}” to ${accountName(party)} ends. The months that have begun stay owed until they are paid.`,
+    ),
+    ...escrows.map(
+      (escrow) =>
+        `The ${escrowWords(escrow)} stays ${holdWords(escrow.terms)}. A closed account still gets what is returned or released to it.`,
+    ),
     named.length > 0 && `It keeps its vote on ${named.join(", ")}, until they name another.`,
   ];
   return {
     title: "Close the account?",
     says: [
       ...affairs.map((words) => words && <Warning key={words}>{words}</Warning>),
-      "Its monthly payments and any credit limit end. It can no longer post, and takes no new payments but a pay run's. Only a steward can admit it again.",
+      "Nothing more is collected from it. Its approvals of schedules and any credit limit end. It can no longer post, and takes no new payments but a pay run's. Only a steward can admit it again.",
     ],
     button: "Yes, close it",
     act: () => session.outbox.send({ kind: "depart", account, coop: undefined }),

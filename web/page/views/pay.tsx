@@ -295,6 +295,7 @@ export function Request({ session }: { session: Session }) {
   const { account, contacts } = session;
   const link = useSignal<LinkOf<"pay"> | undefined>(undefined);
   const ask = (field: Fields) => {
+    if (session.record?.isClosed) throw new RangeError("This account is closed, so a request of it cannot be paid.");
     const amount = field("amount") ? amountOf(field("amount")) : 0n;
     const request = {
       ...contacts.request(account, contacts.cardOf(account), amount, field("reference")),

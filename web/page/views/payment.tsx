@@ -2,6 +2,8 @@
 import type { ComponentChildren } from "preact";
 import {
   type Account,
+  accessOf,
+  awaitsKey,
   collectionOfDue,
   type Debt,
   type Due,
@@ -158,7 +160,9 @@ const detailsOf = ({ reference, isSealed, note, warnings }: Plan): ComponentChil
   reference && (
     <p key="reference">
       For <bdi>“{reference}”</bdi>.{" "}
-      {isSealed ? "Only you and they can read that." : "Operators can read that, for ever."}
+      {isSealed
+        ? "Only you and they can read that. If they are a treasury, its officers and its auditor cannot: then cancel, and tick “Do not seal it”."
+        : "Operators can read that, for ever."}
     </p>
   ),
   note && <p key="note">{note}</p>,
@@ -238,6 +242,17 @@ function unlessPaidSince(own: Governed, payee: Payee, terms: Terms, since: bigin
 const repeatWords = ({ time, position }: Paid) =>
   `You have paid the very same already: on ${when(time)}, at position ${position}. Go on only if you mean to pay a second time.`;
 
+/**
+ * Its officers keep its books, and could not open a sealed reference. Only those who may read an account can tell that it is one, unless it
+ * has no key.
+ */
+async function isKnownTreasury(session: Session, { account }: Payee): Promise<boolean> {
+  const { card, time } = await session.readCard(account);
+  if (!card.extension) return false;
+  const known = await session.readAccess(account).catch(() => undefined);
+  return known?.access.board.areOfficers ?? awaitsKey(accessOf(card, time));
+}
+
 /** @param since an equal payment before then was for an earlier month */
 async function planTransfer(own: Governed, payee: Payee, terms: Terms, since: bigint): Promise<Plan> {
   const { session } = own;
@@ -250,6 +265,7 @@ async function planTransfer(own: Governed, payee: Payee, terms: Terms, since: bi
     reference !== "" &&
     !terms.isPublic &&
     isSecureContext &&
+    !(await isKnownTreasury(session, payee)) &&
     !(await hasPublicName(session.member, operation, session.connection.once));
   return {
     operation,

@@ -1,6 +1,7 @@
 /** A steward turns a list of names into accounts, and gets their links for a mail merge. */
 import { useSignal } from "@preact/signals";
 import {
+  accountName,
   fromHex,
   type Invited,
   invitationsAsCsv,
@@ -10,7 +11,7 @@ import {
   toHex,
   USUAL_REGISTER,
 } from "../../src/index.ts";
-import { ConfirmedForm, type Question } from "../confirmation.tsx";
+import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { Choice, download, Field, type Fields, Form } from "../parts.tsx";
 import type { Session } from "../session.ts";
 import { registerIn } from "../sheet.ts";
@@ -18,6 +19,7 @@ import { complaint, counted, credits, figure } from "../words.ts";
 import { pageAddress } from "./codes.tsx";
 import { SheetField } from "./sheet-field.tsx";
 
+const NAMED_ROWS = 3;
 const [KEEP, RENEW] = ["Keep them", "Replace all that nobody has used"];
 
 async function keptSecret({ member, keyring }: Session): Promise<Uint8Array> {
@@ -47,7 +49,7 @@ export function InviteRegister({ session }: { session: Session }) {
       register: field("register"),
       onSetback,
     });
-    const { count, net, backed } = plan.fresh;
+    const [{ count, net, backed }, { namesakes }] = [plan.fresh, plan];
     const onProgress = (done: number) => (progress.value = `${figure(done)} of ${figure(plan.rows.length)} are done.`);
     const act = async () => {
       const invited = await inviteRegister(member, plan, connection.nodes, { renews, onProgress, onSetback }).catch(
@@ -62,6 +64,17 @@ export function InviteRegister({ session }: { session: Session }) {
     return {
       title: count > 0 ? `Open ${counted(count, "account")}?` : "Get the links again?",
       says: [
+        namesakes.length > 0 && (
+          <Warning key="namesakes">
+            You have opened accounts for {figure(namesakes.length)} of these names already. If they are the same people,
+            cancel, and call the register as you did then. Otherwise each gets a second account, and its balance again.
+            {namesakes.slice(0, NAMED_ROWS).map(({ name, account, register }) => (
+              <small key={String(account)}>
+                <bdi>{name}</bdi> has {accountName(account)}, from <bdi>“{register}”</bdi>.
+              </small>
+            ))}
+          </Warning>
+        ),
         count < plan.rows.length &&
           `${figure(plan.rows.length - count)} of the ${figure(plan.rows.length)} have theirs already. Their credit limits stay as they are.`,
         net !== 0n && (net > 0n ? `You pay ${credits(net)}, at once and for good.` : `You are paid ${credits(-net)}.`),
@@ -69,7 +82,7 @@ export function InviteRegister({ session }: { session: Session }) {
         renews && "Earlier links that nobody has used stop working at once.",
         <p key="progress">{progress}</p>,
       ],
-      button: "Make the links",
+      button: namesakes.length > 0 ? "They are other people" : "Make the links",
       act,
     };
   };

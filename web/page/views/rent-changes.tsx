@@ -1,10 +1,15 @@
 /** Asks before a rent's terms are changed, and has the forms with which a landlord begins. */
+
 import { signal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import {
   accountName,
+  amountOfMonth,
   changeClaim,
   changeRent,
+  isSameName,
+  localMonthOf,
+  mandateCalled,
   monthOfDay,
   NOTICE_DAYS,
   Operation,
@@ -12,15 +17,16 @@ import {
   type RentChange,
   slotOf,
 } from "../../src/index.ts";
-import { ConfirmedForm, type Question } from "../confirmation.tsx";
+import { ConfirmedForm, type Question, Warning } from "../confirmation.tsx";
 import { amountOf, Choice, Field, type Fields, Folded } from "../parts.tsx";
-import { dayIn, rentChangeWords, rentRefusal } from "../rent-words.ts";
+import { NAME_IS_TAKEN } from "../refusals.ts";
+import { dayIn, rentChangeWords } from "../rent-words.ts";
 import type { Governed, Session } from "../session.ts";
 import { rentsIn } from "../sheet.ts";
-import { counted, credits, sentence } from "../words.ts";
+import { claimWords, counted, credits, monthWords, sentence } from "../words.ts";
 import { reviewClaimChange } from "./claims.tsx";
 import { PayeeName, payeeOf } from "./payee.tsx";
-import { Progress, requireAllHold, SheetField } from "./sheet-field.tsx";
+import { Progress, reportSheet, SheetField } from "./sheet-field.tsx";
 
 export const DAY_HINT = "Such as 2027-05-01.";
 
@@ -35,14 +41,66 @@ const CONSEQUENCES: Record<RentChange["deed"], string> = {
   "give notice": `That cannot be undone. The last day is at least ${NOTICE_DAYS} days from today, and you owe all days until then.`,
 };
 
+/** What an acceptance makes owed at once, or else first. */
+function firstCostOf({ name, amount, firstDay, lastDay }: RentChange, time: bigint): string {
+  const steps = [
+    { day: firstDay, amount },
+    { day: lastDay + 1n, amount: 0n },
+  ];
+  const rent = { name, steps, ceiling: amount, firmMonths: 0n, collecting: "allowed" } as const;
+  const [first, now] = [monthOfDay(firstDay), localMonthOf(time)];
+  if (first > now)
+    return `Its first month, ${monthWords(first)}, costs ${credits(amountOfMonth(rent, first))} on these terms. They can collect that as soon as the month begins.`;
+  let sum = 0n;
+  for (let month = first; month <= now; month++) sum += amountOfMonth(rent, month);
+  return `They can collect ${credits(sum)} at once, for its days ${first < now ? "through" : "in"} ${monthWords(now)}.`;
+}
+
+/** Names the unsettled months that a change or an end reaches back to, and cannot alter. */
+async function fixedMonthsWarning(session: Session, landlord: bigint, changes: readonly RentChange[]) {
+  const reaching = changes.filter(({ deed }) => deed === "amend" || deed === "end");
+  if (reaching.length === 0) return undefined;
+  const byTenant = new Map<bigint | undefined, RentChange>(reaching.map((change) => [change.party, change]));
+  const { owed, promised } = await session
+    .duesOf(landlord, reaching.length === 1 ? reaching[0]?.party : undefined)
+    .receivables(true);
+  const left = [...owed, ...promised].filter(({ isFixed, debtor, name, month = 0n }) => {
+    const change = isFixed && byTenant.get(debtor);
+    return (
+      change &&
+      isSameName(change.name, name) &&
+      month >= monthOfDay(change.deed === "end" ? change.lastDay + 1n : change.firstDay)
+    );
+  });
+  return (
+    left.length > 0 && (
+      <Warning key="fixed">
+        This leaves {counted(left.length, "month")} unchanged, as any that is partly paid, has bounced, or comes before
+        a settled one. To lower such a month, forgive it under “Owed to you”.
+        {left.map((due) => (
+          <small key={`${due.debtor} ${due.slot}`}>
+            {`${accountName(due.debtor as bigint)} still owes ${credits(due.left)} of ${claimWords(due)}.`}
+          </small>
+        ))}
+      </Warning>
+    )
+  );
+}
+
 export async function reviewRentChange(session: Session, account: bigint, change: RentChange): Promise<Question> {
   const operation = { kind: "changeRent", account, change } as const;
   Operation.encode(operation); // It throws if the terms are unfit.
   if (change.party === account) throw new RangeError("That is the same account.");
+  const tenant = change.deed === "accept" ? await session.read(account) : undefined;
+  const namesake = tenant && mandateCalled(tenant.access, change.name);
+  if (namesake && !(namesake.kind === "monthly" && namesake.recipient === change.party))
+    throw new RangeError(NAME_IS_TAKEN);
   return {
     title: sentence(rentChangeWords(change)).replace(/\.$/, "?"),
     says: [
       <PayeeName key="payee" payee={await payeeOf(session, change.party)} />,
+      tenant && firstCostOf(change, tenant.time),
+      await fixedMonthsWarning(session, account, [change]),
       CONSEQUENCES[change.deed],
       account !== session.account &&
         `You act for ${accountName(account)}. What owes more, or is owed less, needs its officers' quorum.`,
@@ -97,15 +155,24 @@ async function reviewSheet({ session, account }: Governed, field: Fields, data: 
   if (deed === "amend" && field("last")) throw new RangeError("A change has no last day. End each rent by itself.");
   const all = rows.map(({ tenant, amount }) => changeRent(account, deed, { ...daysIn(field), party: tenant, amount }));
   for (const each of all) Operation.encode(each);
+  const what = `${deed === "offer" ? "Offer" : "Set"} ${sumUp(rows)}, from ${field("first")}`;
   return {
-    title: `${deed === "offer" ? "Offer" : "Set"} ${sumUp(rows)}, from ${field("first")}?`,
-    says: [<Progress key="progress" answered={answered} count={all.length} />, CONSEQUENCES[deed]],
+    title: `${what}?`,
+    says: [
+      <Progress key="progress" answered={answered} count={all.length} />,
+      await fixedMonthsWarning(
+        session,
+        account,
+        all.map(({ change }) => change),
+      ),
+      CONSEQUENCES[deed],
+    ],
     button: "Yes, send them",
     async act() {
       const results = await session.outbox.changeRents(all, () => answered.value++);
       answered.value = 0;
       session.refresh().catch(() => {});
-      requireAllHold(results, (verdict) => verdict !== "done" && verdict !== "claim exists" && rentRefusal(verdict));
+      await reportSheet(session, results, what, "claim exists");
     },
   };
 }

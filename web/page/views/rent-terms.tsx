@@ -97,7 +97,7 @@ export function OffersToYou({ offers, ...own }: Governed & { offers: readonly Of
   );
 }
 
-function RentsYouPay({ rents, ...own }: Governed & { rents: readonly RunningRent[] }) {
+export function RentsYouPay({ rents, ...own }: Governed & { rents: readonly RunningRent[] }) {
   return (
     <TitledList label="Rents that you pay" note="Each from its first unpaid day." items={rents}>
       {(each) => {

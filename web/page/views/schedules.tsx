@@ -1,11 +1,13 @@
 /** Payments on a date, swaps, and held credits. */
+
 import {
+  accountName,
   type Escrow,
   idOf,
-  isSameRun,
   isScheduleApproved,
   isUpTo,
   parseAccountName,
+  payersOf,
   payOut,
   type Row,
   type Schedule,
@@ -13,14 +15,16 @@ import {
   toHex,
   utcDayAt,
 } from "../../src/index.ts";
+import { isForSchedule } from "../access-words.ts";
 import { ConfirmedForm } from "../confirmation.tsx";
+import { hasOwnFallen, useFallen } from "../fallen-votes.ts";
 import { amountOf, Field, type Fields, Folded, LongList, useWatched } from "../parts.tsx";
 import { dayIn } from "../rent-words.ts";
 import { daysWords, escrowWords, holdWords } from "../schedule-words.ts";
 import type { Governed } from "../session.ts";
 import { rowsIn } from "../sheet.ts";
 import { knownUnit } from "../unit.ts";
-import { counted, sentence } from "../words.ts";
+import { counted, credits, sentence } from "../words.ts";
 import { Who } from "./payee.tsx";
 import { DAY_HINT } from "./rent-changes.tsx";
 import { reviewApproval, reviewPayout, reviewProposal, reviewSending } from "./schedule-steps.tsx";
@@ -29,24 +33,35 @@ import { PaymentsField } from "./sheet-field.tsx";
 /** A change of the account's tree is seen at once. This is for a read that failed. */
 const REFRESH_MILLIS = 60_000;
 
-const votesFor = (schedule: Schedule, { access }: Governed) =>
-  access.votes.filter(
-    ({ motion }) =>
-      motion.kind === "grant" && motion.mandate.kind === "forRun" && isSameRun(motion.mandate.run, idOf(schedule)),
-  );
-
 const hasSayIn = ({ session, account, access }: Governed) => !access.board.areOfficers || session.account !== account;
 
 export const awaitsApproval = (own: Governed, schedule: Schedule) =>
   schedule.lastDay >= utcDayAt(own.time) &&
   !isScheduleApproved(schedule, own.access) &&
   hasSayIn(own) &&
-  !votesFor(schedule, own).some(({ voter }) => voter === own.session.voterIn(own.access, own.account));
+  !own.access.votes.some(
+    (vote) =>
+      isForSchedule(vote.motion, schedule) &&
+      vote.voter === own.session.voterIn(own.access, own.account) &&
+      !hasOwnFallen(own, vote),
+  );
+
+export const awaitsSending = ({ access, time }: Governed, schedule: Schedule) =>
+  isScheduleApproved(schedule, access) && schedule.firstDay <= utcDayAt(time) && schedule.lastDay >= utcDayAt(time);
+
+export const isReturnable = ({ terms }: Escrow, time: bigint) => terms.lastDay < utcDayAt(time);
 
 function ScheduleLine({ schedule, ...own }: Governed & { schedule: Schedule }) {
   const { session, account, access, time } = own;
   const [today, isApproved] = [utcDayAt(time), isScheduleApproved(schedule, access)];
-  const votes = votesFor(schedule, own);
+  const hasFallen = useFallen(own);
+  const votes = access.votes.filter((vote) => isForSchedule(vote.motion, schedule) && !hasFallen(vote));
+  const others = payersOf(schedule).filter((payer) => payer !== account);
+  // No payer can read the others' approvals.
+  const approved =
+    others.length > 0
+      ? `Your side has approved it. It also needs the approval of ${others.map(accountName).join(", ")}, which you cannot see.`
+      : "Approved.";
   const hasLapsed = schedule.lastDay < today;
   const unapproved =
     votes.length > 0 ? `${votes.length} of ${access.board.quorum} officers have approved it.` : "Not approved.";
@@ -62,7 +77,7 @@ function ScheduleLine({ schedule, ...own }: Governed & { schedule: Schedule }) {
         <bdi>“{schedule.run.name}”</bdi>, by <Who session={session} account={schedule.owner} />
         <small>
           {counted(schedule.run.rows, "row")}, {daysWords(schedule)}.{" "}
-          {hasLapsed ? "It has lapsed." : isApproved ? "Approved." : unapproved}
+          {hasLapsed ? "It has lapsed." : isApproved ? approved : unapproved}
         </small>
         <ConfirmedForm
           button="Review it"
@@ -70,8 +85,9 @@ function ScheduleLine({ schedule, ...own }: Governed & { schedule: Schedule }) {
           review={() => reviewApproval(own, schedule)}
         />
         <ConfirmedForm
-          button="Send it"
-          isHidden={hasLapsed || !isApproved || schedule.firstDay > today}
+          button={others.length > 0 ? "Try to send it" : "Send it"}
+          quiet={others.length > 0}
+          isHidden={!awaitsSending(own, schedule)}
           review={() => reviewSending(own, schedule)}
         />
         {(hasSayIn(own) || hasLapsed) && <ConfirmedForm button="Cancel the schedule" quiet review={cancel} />}
@@ -81,15 +97,18 @@ function ScheduleLine({ schedule, ...own }: Governed & { schedule: Schedule }) {
 }
 
 function EscrowLine({ escrow, session, account, time }: Governed & { escrow: Escrow }) {
-  const hasLapsed = escrow.terms.lastDay < utcDayAt(time);
+  const hasLapsed = isReturnable(escrow, time);
+  const partIn = (field: Fields) => {
+    const part = amountOf(field("amount"));
+    if (part > escrow.amount) throw new RangeError(`Only ${credits(escrow.amount)} is held.`);
+    return part;
+  };
   const form = (deed: "release" | "return", button: string, label: string) =>
     isUpTo({ escrow, releases: deed === "release" }, account) && (
       <ConfirmedForm
         button={button}
         quiet
-        review={(field) =>
-          reviewPayout(session, account, payOut(account, escrow, deed, amountOf(field("amount"))).payout)
-        }
+        review={(field) => reviewPayout(session, account, payOut(account, escrow, deed, partIn(field)).payout)}
       >
         <Field
           key={String(escrow.amount)}
@@ -194,6 +213,18 @@ export function Scheduled({ label, schedules, ...own }: Governed & { label: stri
   );
 }
 
+export function Held({ label, escrows, ...own }: Governed & { label: string; escrows: readonly Escrow[] }) {
+  if (escrows.length === 0) return null;
+  return (
+    <>
+      <h3>{label}</h3>
+      <LongList label={label} items={escrows}>
+        {(escrow) => <EscrowLine key={`${escrow.payer} ${escrow.name} ${escrow.row}`} {...own} escrow={escrow} />}
+      </LongList>
+    </>
+  );
+}
+
 export function ScheduleLists(own: Governed) {
   const { session, account, record, access } = own;
   const look = async () => {
@@ -206,14 +237,7 @@ export function ScheduleLists(own: Governed) {
   return (
     <>
       <Scheduled {...own} label="Scheduled" schedules={all.filter(isOwn)} />
-      {escrows.length > 0 && (
-        <>
-          <h3>Held</h3>
-          <LongList label="Held" items={escrows}>
-            {(escrow) => <EscrowLine key={`${escrow.payer} ${escrow.name} ${escrow.row}`} {...own} escrow={escrow} />}
-          </LongList>
-        </>
-      )}
+      <Held {...own} label="Held" escrows={escrows} />
       <Scheduled
         {...own}
         label="Proposed to you, by anybody who likes"

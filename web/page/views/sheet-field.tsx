@@ -2,6 +2,8 @@ import { type Signal, useSignal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { accountName, type Bill, type Collected, type RentOperation, type Verdict } from "../../src/index.ts";
 import { Choice, Field, FileField } from "../parts.tsx";
+import { causeOf, refusalOf } from "../refusals.ts";
+import type { Session } from "../session.ts";
 import { DECIMAL_MARKS, ENCODINGS, rowsIn, totalOf } from "../sheet.ts";
 import { counted, credits, figure } from "../words.ts";
 
@@ -82,17 +84,28 @@ export const Progress = ({ answered, count }: { answered: Signal<number>; count:
     </p>
   ) : null;
 
-/** Of a sheet that has one action for each row. */
-export function requireAllHold(
+/** Of a sheet that has one action for each row. It throws unless each is done, or has that harmless verdict. */
+export async function reportSheet(
+  session: Session,
   results: readonly Collected<RentOperation | Bill>[],
-  whyNot: (verdict: Verdict) => string | false,
-): void {
-  const failures = results.flatMap(({ rent: { change }, fate }) => {
-    const why = fate.kind === "receipted" ? whyNot(fate.entry.receipt.inclusion.outcome.verdict) : "It has no receipt.";
-    return why ? `${accountName(change.party as bigint)}: ${why}` : [];
+  what: string,
+  harmless?: Verdict,
+): Promise<void> {
+  const verdictOf = ({ fate }: (typeof results)[number]) =>
+    fate.kind === "receipted" ? fate.entry.receipt.inclusion.outcome.verdict : undefined;
+  const failures = results.filter((each) => !verdictOf(each) || ![harmless, "done"].includes(verdictOf(each)));
+  if (failures.length === 0) {
+    session.bulk.value = { what, state: "done" };
+    return;
+  }
+  const reasons = failures.slice(0, NAMED_FAILURES).map(async (failure) => {
+    const [{ rent: operation }, verdict] = [failure, verdictOf(failure)];
+    const why = verdict
+      ? await causeOf(session, operation, verdict).catch(() => refusalOf(operation, verdict))
+      : "It has no receipt.";
+    return `${accountName(operation.change.party as bigint)}: ${why}`;
   });
-  if (failures.length > 0)
-    throw new Error(
-      `${figure(results.length - failures.length)} of ${figure(results.length)} hold. ${failures.slice(0, NAMED_FAILURES).join(" ")}`,
-    );
+  throw new Error(
+    `${figure(results.length - failures.length)} of ${figure(results.length)} hold. ${(await Promise.all(reasons)).join(" ")}`,
+  );
 }

@@ -74,6 +74,9 @@ export function SpaceView({ session, number, first }: Props & { first: bigint | 
           </button>
         )}
         {space.secrecy && session.record && !isIn && <p class="notice">Only its members can read this space.</p>}
+        {space.secrecy && session.leavesAt !== undefined && (
+          <p class="notice">This device is being removed, so it is shown none of this space's posts.</p>
+        )}
         {isIn && thread.needsNewKey.value && <RenewKey session={session} />}
         {isIn && !thread.needsNewKey.value && (
           <Form button="Post" onSubmit={post}>

@@ -1,18 +1,18 @@
 /** The open votes on an account, and the member's part in them. */
+
 import {
   accountName,
-  hasKey,
   isLocked,
   isSameMotion,
   type Motion,
   provePossession,
   type Signer,
-  type Vote,
   withdrawalOf,
 } from "../../src/index.ts";
 import { LOCKED } from "../access-words.ts";
 import { ConfirmedForm, type Question } from "../confirmation.tsx";
 import { generateKey } from "../device-key.ts";
+import { hasOwnFallen, useFallen } from "../fallen-votes.ts";
 import { Loaded } from "../parts.tsx";
 import type { Guarded, Session } from "../session.ts";
 import { BROWSERS_FORGET, keyWords, motionWords, span, when } from "../words.ts";
@@ -40,15 +40,13 @@ function reviewAgreement(session: Session, account: bigint, motion: Motion): Pro
   return reviewChange(session, { kind: "vote", account, motion }, "Yes, agree");
 }
 
-function partOf({ session, account, access }: Guarded) {
+function partOf(ward: Guarded) {
+  const { session, account, access } = ward;
   const { keys, board, votes } = access;
   const voter = session.voterIn(access, account);
   const trusteeAt = (place: bigint | undefined) => board.trustees[Number(place) - keys.length];
   const ownKey = trusteeAt(voter)?.key ?? session.key.publicKey;
-  // It may have been a thief's.
-  const hasFallen = (vote: Vote) =>
-    vote.voter === voter && session.access && !hasKey(session.access, vote.laterKey ?? ownKey);
-  const own = votes.filter((vote) => vote.voter === voter && !hasFallen(vote)).map(({ motion }) => motion);
+  const own = votes.filter((vote) => vote.voter === voter && !hasOwnFallen(ward, vote)).map(({ motion }) => motion);
   // A new key is taken only from its owner's own link, and a run only from its rows: the ledger shows too little of either.
   // And nobody should vote themselves out by a slip.
   const mayAgree = (motion: Motion) =>
@@ -59,7 +57,7 @@ function partOf({ session, account, access }: Guarded) {
     ![...own, { kind: "halt" } as const, { kind: "revoke", key: ownKey } as const].some((each) =>
       isSameMotion(each, motion),
     );
-  return { voter, trusteeAt, hasFallen, own, mayAgree };
+  return { voter, trusteeAt, own, mayAgree };
 }
 
 /** Each open motion that the member does not back, once. */
@@ -85,7 +83,8 @@ export function Agree({ motion, ...ward }: Guarded & { motion: Motion }) {
 export function Votes(ward: Guarded) {
   const { session, account, access } = ward;
   const { keys, board, votes, pending, pause } = access;
-  const { voter, trusteeAt, hasFallen, own } = partOf(ward);
+  const { voter, trusteeAt, own } = partOf(ward);
+  const hasFallen = useFallen(ward);
   const castCount = votes.filter((vote) => vote.voter === voter).length;
   // Only an officer can back several motions.
   const takesBackEach = board.areOfficers && session.connection.version >= 4n;
@@ -109,7 +108,9 @@ export function Votes(ward: Guarded) {
               )}
               {hasFallen(vote) && (
                 <small class="bad">
-                  This no longer counts, since you have removed the device that voted. Vote again.
+                  {vote.voter === voter
+                    ? "This no longer counts, since you have removed the device that voted. Vote again."
+                    : "This no longer counts, since the device that voted has left their account. They must vote again."}
                 </small>
               )}
             </span>

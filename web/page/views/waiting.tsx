@@ -1,7 +1,9 @@
 /** What waits for the member's answer: on their own account, in their spaces, and where they are an officer or a guardian. */
+
 import type { ComponentChildren } from "preact";
-import { isInArrears, nameOf, queries, sorts } from "../../src/index.ts";
+import { isInArrears, isSameMotion, type Motion, nameOf, queries, sorts, utcDayAt } from "../../src/index.ts";
 import { isOnRoll } from "../../src/space-polls.ts";
+import { useFallen } from "../fallen-votes.ts";
 import { Card, Folded, useWatched } from "../parts.tsx";
 import type { Governed, Guarded, Session } from "../session.ts";
 import { counted, credits, motionWords, sentence } from "../words.ts";
@@ -9,8 +11,8 @@ import { Debts, Offers, sumOf } from "./claims.tsx";
 import { MandateList } from "./mandates.tsx";
 import { Who } from "./payee.tsx";
 import { PollView } from "./polls.tsx";
-import { OffersToYou } from "./rent-terms.tsx";
-import { awaitsApproval, Scheduled } from "./schedules.tsx";
+import { OffersToYou, RentsYouPay } from "./rent-terms.tsx";
+import { awaitsApproval, awaitsSending, Held, isReturnable, Scheduled } from "./schedules.tsx";
 import { Agree, awaitedVotes } from "./votes.tsx";
 
 /** A change of the member's own account is seen at once. This is for the others, and for spaces. */
@@ -19,6 +21,8 @@ const REFRESH_MILLIS = 15_000;
 const MOST_VOTES = 3;
 const MOST_SPACES = 16;
 const NEWEST_POLLS = 20n;
+/** So long before it, a change of rent is among the matters. */
+const NEWS_DAYS = 92n;
 
 type Matter = { readonly key: string; readonly view: ComponentChildren };
 
@@ -35,14 +39,22 @@ async function moneyMatters(party: Governed): Promise<Matter[]> {
   const { session, account, access, record, time } = party;
   const dues = session.duesOf(account);
   const hasRents = record.tree && session.connection.hasDebts;
-  const [invoices, debts, rents, schedules] = await Promise.all([
+  const [invoices, debts, rents, schedules, escrows, paid] = await Promise.all([
     record.tree ? dues.offered() : [],
     record.tree || access.mandates.length > 0 ? dues.owedBy() : [],
     hasRents ? dues.rents.offeredToIt() : [],
     hasRents ? dues.schedules.all() : [],
+    hasRents ? dues.schedules.escrows() : [],
+    hasRents ? dues.rents.byIt() : [],
   ]);
   const late = debts.filter((due) => isInArrears(due, time));
   const proposed = schedules.filter((schedule) => awaitsApproval(party, schedule));
+  const unsent = schedules.filter((schedule) => awaitsSending(party, schedule));
+  const lapsed = escrows.filter((escrow) => isReturnable(escrow, time));
+  // A rent's first step is only its first unsettled day.
+  const changing = paid.filter(({ rent }) =>
+    rent.steps.some(({ day }, place) => place > 0 && day > utcDayAt(time) && day <= utcDayAt(time) + NEWS_DAYS),
+  );
   const held = access.mandates.filter((mandate) => mandate.kind === "monthly" && mandate.held);
   const matter = (items: readonly unknown[], kind: string, rest: string, content: ComponentChildren) =>
     items.length === 0
@@ -70,7 +82,30 @@ async function moneyMatters(party: Governed): Promise<Matter[]> {
     matter(invoices, "new invoice", `of ${sumOf(invoices)}`, <Offers {...party} offers={invoices} />),
     matter(rents, "offer", "of a rent", <OffersToYou {...party} offers={rents} />),
     matter(proposed, "schedule", "to approve", <Scheduled {...party} label="To approve" schedules={proposed} />),
+    matter(unsent, "schedule", "due and not sent", <Scheduled {...party} label="To send" schedules={unsent} />),
+    matter(lapsed, "lapsed deposit", "to return", <Held {...party} label="Lapsed" escrows={lapsed} />),
+    matter(changing, "rent", "about to change or end", <RentsYouPay {...party} rents={changing} />),
   ].flat();
+}
+
+function Motions({ motions, ...ward }: Guarded & { motions: readonly Motion[] }) {
+  const { access } = ward;
+  const hasFallen = useFallen(ward);
+  return (
+    <ul class="lines wrapping">
+      {motions.map((motion) => (
+        <li key={motionWords(motion)}>
+          <span class="grow">
+            {sentence(`a vote to ${motionWords(motion, access)}`)}
+            {access.votes.filter((vote) => isSameMotion(vote.motion, motion)).every(hasFallen) && (
+              <small class="bad">It no longer counts, since the device that voted is gone.</small>
+            )}
+          </span>
+          {access.board.areOfficers && <Agree {...ward} motion={motion} />}
+        </li>
+      ))}
+    </ul>
+  );
 }
 
 /** A guardian must read the warnings first, so only an officer can agree from here. */
@@ -88,14 +123,7 @@ function voteMatters(ward: Guarded, balance: bigint | undefined): Matter[] {
     <>
       {open}
       {balance !== undefined && ` holds ${credits(balance)}.`}
-      <ul class="lines wrapping">
-        {motions.slice(0, MOST_VOTES).map((motion) => (
-          <li key={motionWords(motion)}>
-            <span class="grow">{sentence(`a vote to ${motionWords(motion, access)}`)}</span>
-            {access.board.areOfficers && <Agree {...ward} motion={motion} />}
-          </li>
-        ))}
-      </ul>
+      <Motions {...ward} motions={motions.slice(0, MOST_VOTES)} />
       {more > 0 && <p>It has {counted(more, "more vote")}.</p>}
     </>
   );
