@@ -238,6 +238,7 @@ class MoneyTest {
         Files.writeString(file, "name,email\nJohn Smith,zed\nAnn Lee,mid\nJohn Smith,abe\n");
         network.succeeds(invite);
         List<String> letters = Files.readAllLines(links);
+        assertThat(network.fails(invite + " --register Renamed")).contains("nothing was sent", "all 3 people");
 
         Files.writeString(file, "name,email\nJohn Smith,new\nJohn Smith,abe\nAnn Lee,mid\nJohn Smith,zed\n");
         assertThat(network.succeeds(invite)).contains("4 waiting");

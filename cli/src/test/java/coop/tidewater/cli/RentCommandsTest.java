@@ -87,6 +87,22 @@ class RentCommandsTest {
     }
 
     @Test
+    void aRentIsNotInArrearsBeforeItBegins(@TempDir Path folder) throws IOException {
+        try (var network = new SmallNetwork(folder, true)) {
+            YearMonth first = YearMonth.now(ZoneOffset.UTC).plusMonths(1);
+            network.succeeds("rent offer alice 60 --as bob --from " + first.atDay(20));
+            network.succeeds("rent accept bob 60 --as alice");
+
+            network.skipTo(first.atDay(10));
+            assertThat(network.succeeds("claim list alice"))
+                    .contains("Owed by it: 1", first.atDay(20).toString());
+            assertThat(network.succeeds("claim arrears bob")).contains("In arrears: 0");
+            network.skipTo(first.atDay(23));
+            assertThat(network.succeeds("claim arrears bob")).contains("In arrears: 1");
+        }
+    }
+
+    @Test
     void anOfficerIsToldOfTheLimitOnApprovals() {
         var lowering = new ChangeRent(7, RentChange.amend(1, "Rent", 5, 0));
 

@@ -313,12 +313,7 @@ public final class Dues {
                     .ifPresent(mandate -> mandates.computeIfAbsent(named, _ -> new ArrayList<>())
                             .add(mandate));
             rent.months(month)
-                    .forEach(owed -> claims.add(Map.entry(
-                            named.withSlot(ClaimKey.slotOf(owed)),
-                            rent.month(owed)
-                                    .orElseThrow()
-                                    .withConsent(
-                                            rent.isAgreed(owed) ? Claim.Consent.ACCEPTED : Claim.Consent.OFFERED))));
+                    .forEach(owed -> claims.add(Map.entry(named.withSlot(ClaimKey.slotOf(owed)), claimOf(rent, owed))));
         }));
         if (!lists.isInVersion1()) {
             claims.addAll(lists.byClaimKey(sort).entrySet());
@@ -342,5 +337,13 @@ public final class Dues {
                             key.isOfRent() && key.month() > Months.latestAt(timeMillis)));
         }
         return dues;
+    }
+
+    /** For a month that the ledger has not written down. Nothing is due before the rent begins. */
+    private static Claim claimOf(Rent rent, long month) {
+        Claim claim = rent.month(month).orElseThrow();
+        Claim.Consent consent = rent.isAgreed(month) ? Claim.Consent.ACCEPTED : Claim.Consent.OFFERED;
+        long day = Math.max(claim.day(), rent.steps().getFirst().day());
+        return new Claim(claim.name(), claim.amount(), 0, 0, consent, day, claim.secret());
     }
 }

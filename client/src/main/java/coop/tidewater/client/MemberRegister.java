@@ -97,14 +97,13 @@ public record MemberRegister(String name, List<Row> rows) {
         return name + " (" + markOf(ticket) + ")";
     }
 
-    /** Present if the steward's line is that of one of this register's accounts. */
-    Optional<String> markIn(StatementLine line) {
-        Matcher reference = REFERENCE.matcher(line.reference());
-        return line.number() != StatementLine.NOT_SIGNED
-                        && line.verdict() == Verdict.DONE
-                        && reference.matches()
-                        && PaymentName.same(reference.group(1), name)
-                ? Optional.of(reference.group(2))
-                : Optional.empty();
+    /** The account that a steward's line shows to have been opened, by the name of its register and the mark of its ticket. */
+    record Opening(String register, String mark, StatementLine line) {
+        static Optional<Opening> in(StatementLine line) {
+            Matcher reference = REFERENCE.matcher(line.reference());
+            return line.number() != StatementLine.NOT_SIGNED && line.verdict() == Verdict.DONE && reference.matches()
+                    ? Optional.of(new Opening(reference.group(1), reference.group(2), line))
+                    : Optional.empty();
+        }
     }
 }

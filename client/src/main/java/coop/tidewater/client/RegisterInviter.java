@@ -7,6 +7,7 @@ import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.OfferWithBalance;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Outcome;
+import coop.tidewater.protocol.action.PaymentName;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -24,9 +25,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -127,8 +130,16 @@ public record RegisterInviter(LedgerClient client, Member steward, Hash secret, 
         require(!Version1Forms.isInVersion1(client.verifier()), "the network has not yet moved to version 2");
         require(own.value().filter(Account::steward).isPresent(), Verdict.NOT_A_STEWARD.reason());
         var unmatched = new HashMap<String, StatementLine>();
+        var ofOthers = new HashMap<String, List<MemberRegister.Opening>>();
         Statement.asOf(client, steward.account(), 0, own)
-                .read(entry -> register.markIn(entry.line()).ifPresent(mark -> unmatched.put(mark, entry.line())));
+                .read(entry -> MemberRegister.Opening.in(entry.line()).ifPresent(opening -> {
+                    if (PaymentName.same(opening.register(), register.name())) {
+                        unmatched.put(opening.mark(), opening.line());
+                    } else {
+                        ofOthers.computeIfAbsent(PaymentName.fold(opening.register()), _ -> new ArrayList<>())
+                                .add(opening);
+                    }
+                }));
 
         var opened = new HashMap<Integer, Long>();
         var fresh = new ArrayList<MemberRegister.Row>();
@@ -157,8 +168,28 @@ public record RegisterInviter(LedgerClient client, Member steward, Hash secret, 
                             + fresh.getFirst().name()
                             + ". Use the names and the device as they were, or give only the new members, as a register of another name");
         }
+        if (opened.isEmpty()) {
+            ofOthers.values().forEach(openings -> requireNotRenamed(register, openings));
+        }
         requireRoomFor(fresh, own.value().orElseThrow(), unit);
         return opened;
+    }
+
+    /** Separate lists may share a name or two. One that has all of another's people is that one, and would open and pay each again. */
+    private void requireNotRenamed(MemberRegister register, List<MemberRegister.Opening> earlier) {
+        if (earlier.size() < 2 || earlier.size() > register.rows().size()) {
+            return;
+        }
+        String other = earlier.getFirst().register();
+        Set<String> marks = new MemberRegister(other, register.rows())
+                .ticketSeeds(secret).parallelStream()
+                        .map(seed -> MemberRegister.markOf(
+                                SigningKey.fromSeed(seed.bytes()).publicKey()))
+                        .collect(Collectors.toSet());
+        require(
+                !earlier.stream().allMatch(opening -> marks.contains(opening.mark())),
+                "the file has all " + earlier.size() + " people of the register \"" + other
+                        + "\", who have their accounts. Give it that name, or take them out");
     }
 
     private void requireRoomFor(List<MemberRegister.Row> rows, Account own, Unit unit) {

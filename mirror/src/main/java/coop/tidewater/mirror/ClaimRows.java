@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of claims, debts and rents. They are read from the ledger, so its rules are not repeated here. */
 final class ClaimRows {
+    /** Raise it when the same state gives other rows, so that a mirror reads its own anew. */
+    private static final int EDITION = 1;
+
     private record Parties(long creditor, long debtor) {}
 
     private final LedgerClient client;
@@ -83,7 +86,7 @@ final class ClaimRows {
         if (account.tree().isEmpty() && access.mandates().isEmpty()) {
             return 0;
         }
-        var out = new Encoder().varint(Months.at(block.timeMillis(), ZoneId.systemDefault()));
+        var out = new Encoder().varint(EDITION).varint(Months.at(block.timeMillis(), ZoneId.systemDefault()));
         if (block.timeMillis() < changeMillis) {
             out.varint(changeMillis);
         }
