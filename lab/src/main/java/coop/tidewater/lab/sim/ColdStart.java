@@ -25,7 +25,7 @@ final class ColdStart {
     static void begin(Processor processor, Runnable loaded) {
         compile(processor, STEPS);
         processor.spend(TOUCHING_MICROS, Niceness.NORMAL, () -> {});
-        processor.spend(LOADING_MICROS, Niceness.NORMAL, loaded);
+        processor.spend(LOADING_MICROS, Niceness.LEDGER, loaded);
     }
 
     /** The hottest code comes first, so most is gained early. The compiler itself is never cold. */

@@ -72,6 +72,10 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
     static final double COMPILING = 20e6;
 
     private static final double GRAPH_PER_PARENT = 0.14;
+
+    /** As last measured. The other hosts keep the figure for which their limits were set. */
+    private static final double SHARED_GRAPH_PER_PARENT = 0.10;
+
     private static final double GRAPH_PER_ITEM = 1;
 
     /** The block's header and roots, and the node's own BLS share. */
@@ -100,8 +104,9 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
     }
 
     /** The replica's thread, to complete an event, add it to the graph, and count the vouches for it. */
-    static double admitting(Event event, double scale) {
-        return event.parents().size() * scale * scale * GRAPH_PER_PARENT
+    double admitting(Event event, double scale) {
+        double parentMicros = hosts == Hosting.SHARED ? SHARED_GRAPH_PER_PARENT : GRAPH_PER_PARENT;
+        return event.parents().size() * scale * scale * parentMicros
                 + event.payload().count() * GRAPH_PER_ITEM;
     }
 
