@@ -98,9 +98,12 @@ public final class ForkDetector {
 
     /** A convicted key leaves with the epoch if it can, so one that is still seated may have escaped its proof. */
     public void inheritFrom(ForkDetector earlier) {
-        earlier.proofs
-                .values()
-                .forEach(proof -> proof.carriedOver(earlier.roster, committee).ifPresent(this::accuse));
+        earlier.proofs.values().stream()
+                .flatMap(proof -> proof.carriedOver(earlier.roster, committee).stream())
+                .forEach(proof -> {
+                    tips.forkedEarlier(proof.creator());
+                    accuse(proof);
+                });
     }
 
     /** For a proof from the log, made out for that roster. Nobody else may have it, and it may not have been ordered. */
