@@ -9,6 +9,8 @@ final class ColdStart {
     /** From the start of the process until its replica runs. */
     static final long BOOT_MICROS = Micros.ofSeconds(4);
 
+    private static final int BOOTING_THREADS = 3;
+
     /** How many times as long work takes at first. */
     private static final double COLDNESS = 3;
 
@@ -21,6 +23,14 @@ final class ColdStart {
     private static final double TOUCHING_MICROS = 1.5e6;
 
     private ColdStart() {}
+
+    /** The JVM's start, the libraries and the event log keep three threads busy. */
+    static void boot(Processor beforeTheReplica, long micros) {
+        for (int thread = 0; thread < BOOTING_THREADS; thread++) {
+            beforeTheReplica.spend(BOOT_MICROS, Niceness.NORMAL, () -> {});
+        }
+        beforeTheReplica.later(micros, beforeTheReplica::kill);
+    }
 
     static void begin(Processor processor, Runnable loaded) {
         compile(processor, STEPS);

@@ -148,6 +148,7 @@ final class Machine implements Clock {
             start();
             return;
         }
+        host.ifPresent(shared -> ColdStart.boot(shared.newProcess(), delayMicros));
         world.changeAt(actor.nowMicros() + delayMicros, () -> {
             start();
             process().ifPresent(SimulatedNode::warmUp);

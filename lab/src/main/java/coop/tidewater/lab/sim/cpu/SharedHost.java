@@ -34,13 +34,18 @@ public final class SharedHost {
         this.slowness = slowness;
         this.contention = contention;
         this.random = random;
-        var kernel = new Processor(actor, slowness, Processor.Pauses.NONE);
-        kernel.runOn(this);
-        tunnel = new Tunnel(kernel, byteMicros);
+        tunnel = new Tunnel(newProcess(), byteMicros);
         measureLoad();
         if (contention.stolenShare() > 0) {
             stallAgain(0);
         }
+    }
+
+    /** One without a collector, which no fault freezes. */
+    public Processor newProcess() {
+        var process = new Processor(actor, slowness, Processor.Pauses.NONE);
+        process.runOn(this);
+        return process;
     }
 
     public double slowness() {
