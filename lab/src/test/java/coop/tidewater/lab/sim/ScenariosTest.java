@@ -46,6 +46,23 @@ class ScenariosTest {
     }
 
     @Test
+    void neighboursOnSharedHostsDieAndReturnAlikeOnAnyNumberOfThreads() {
+        Scenario scenario = ScenarioReader.read(ROOT, "third-back");
+        var options = new SimOptions();
+        options.hosts = Hosting.SHARED;
+        var population = new Population(scenario.workload(1, MINIATURE), NODES);
+        Plan plan = scenario.plan(1, population, options, Genesis.Discipline.STANDARD);
+
+        Result alone = Simulation.run(plan, 1);
+
+        assertThat(alone.violations()).isEmpty();
+        assertThat(alone.waits().receipted())
+                .isPositive()
+                .isEqualTo(alone.waits().offered());
+        assertThat(Simulation.run(plan, 3).details()).isEqualTo(alone.details());
+    }
+
+    @Test
     void everyKindOfFaultInAWorkloadIsPlayed() {
         for (String name : new String[] {"churn", "disks", "split"}) {
             Scenario scenario = Scenario.of(Workload.read(ROOT.resolve("workloads/" + name + ".json")));
