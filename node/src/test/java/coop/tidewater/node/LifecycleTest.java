@@ -7,6 +7,7 @@ import coop.tidewater.node.runtime.Threads;
 import coop.tidewater.node.startup.StrandedException;
 import coop.tidewater.protocol.api.NodeStatus.Phase;
 import coop.tidewater.replica.host.Clock;
+import coop.tidewater.replica.host.Mode;
 import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.host.Submission;
 import java.util.List;
@@ -107,6 +108,7 @@ class LifecycleTest implements Clock {
                 true,
                 true,
                 isBack,
+                Mode.FULL,
                 false,
                 List.of(),
                 List.of(),

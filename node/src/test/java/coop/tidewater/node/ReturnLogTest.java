@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.node.metrics.ReturnLog;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
+import coop.tidewater.replica.host.Mode;
 import coop.tidewater.replica.host.Progress;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,7 @@ class ReturnLogTest {
                 true,
                 isLevel,
                 isLevel,
+                Mode.FULL,
                 false,
                 List.of(),
                 List.of(),

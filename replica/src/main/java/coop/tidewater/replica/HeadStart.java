@@ -28,6 +28,10 @@ final class HeadStart {
 
     /** Returns when to call again. */
     long tick(long nowMillis) {
+        if (certifier.mode().isVotingOnly()) {
+            likely = null;
+            return Long.MAX_VALUE;
+        }
         graph.takeLikely().ifPresent(next -> {
             likely = next;
             lookMillis = nowMillis;

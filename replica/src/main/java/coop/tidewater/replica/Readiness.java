@@ -37,6 +37,9 @@ record Readiness(
         if (!epoch.isSeated()) {
             return Submission.UNSEATED;
         }
+        if (certifier.mode().isVotingOnly()) {
+            return Submission.VOTING_ONLY;
+        }
         // A node that lags can still forward, and its members then find their receipts at once, here or elsewhere.
         if (!isCurrent() && peers.reachSupermajority()) {
             return certifier.isSuspended() ? Submission.CATCHING_UP : Submission.TAKEN;
@@ -60,6 +63,7 @@ record Readiness(
 
     private boolean hasCurrentState() {
         return !epoch.isHindered()
+                && !certifier.mode().isVotingOnly()
                 && ((blockSync.mayAnswerReads() && readGate.isOpen()) || epoch.indirectReach.isProved());
     }
 
@@ -80,6 +84,8 @@ record Readiness(
                 .or(clockDoubt::waitingFor)
                 .or(() -> snapshotSync.waitingFor().map(snapshot -> snapshot + amounts.orElse("")))
                 .or(readGate::dispute)
+                .or(() -> Optional.of("more processor time, and voting only")
+                        .filter(_ -> certifier.mode().isVotingOnly()))
                 .or(() -> epoch.guard
                         .waitingForAnswers()
                         .filter(_ -> epoch.isSeated() && !peers.haveEnoughClaimedAHeight()))
@@ -91,8 +97,8 @@ record Readiness(
         List<Integer> peersAhead = epoch.isWitness() ? blockSync.peersAhead() : List.of();
         // Behind a congested link a peer's answers come no sooner than the next few blocks do. But a starved processor
         // looks the same, and a node that is not current has no answers of its own.
-        boolean relaysAll =
-                blockSync.isFarBehind() && !(isCurrent() && peers.link().isCongested());
+        boolean relaysAll = certifier.mode().isVotingOnly()
+                || (blockSync.isFarBehind() && !(isCurrent() && peers.link().isCongested()));
         return new Progress(
                 epoch.roster.epoch(),
                 epoch.graph.highestRound(),
@@ -107,6 +113,7 @@ record Readiness(
                 epoch.isSeated(),
                 isCurrent(),
                 fillingIn.isBack() && isCurrent(),
+                certifier.mode(),
                 peers.link().isCongested() && peers.reachSupermajority(),
                 peersAhead,
                 relaysAll ? peersAhead : List.of(),

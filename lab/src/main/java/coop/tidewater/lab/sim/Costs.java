@@ -104,10 +104,10 @@ record Costs(long syncMicros, double applyMicrosPerItem, Noise noise, Hosting ho
     }
 
     /** The replica's thread, to complete an event, add it to the graph, and count the vouches for it. */
-    double admitting(Event event, double scale) {
+    double admitting(Event event, double scale, boolean notesItems) {
         double parentMicros = hosts == Hosting.SHARED ? SHARED_GRAPH_PER_PARENT : GRAPH_PER_PARENT;
         return event.parents().size() * scale * scale * parentMicros
-                + event.payload().count() * GRAPH_PER_ITEM;
+                + (notesItems ? event.payload().count() * GRAPH_PER_ITEM : 0);
     }
 
     static double certifying(int shares) {

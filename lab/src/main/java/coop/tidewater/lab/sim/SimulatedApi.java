@@ -388,7 +388,8 @@ final class SimulatedApi {
             Progress progress = replica.progress();
             isServing = progress.isCurrent();
             peersAhead = progress.peersAhead();
-            relays = progress.relays();
+            // The trickle that a real node then relays is left out.
+            relays = progress.mode().isVotingOnly() ? List.of() : progress.relays();
         }
     }
 

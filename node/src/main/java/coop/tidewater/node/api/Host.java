@@ -84,7 +84,12 @@ public interface Host {
         return List.of();
     }
 
-    /** The same, if this node is so far behind that it is to relay its clients' requests. */
+    /** Whether it is too short of processor to relay much. */
+    default boolean isVotingOnly() {
+        return false;
+    }
+
+    /** As {@link #peersAhead}, if this node is so far behind that it is to relay its clients' requests. */
     default List<Integer> relays() {
         return List.of();
     }

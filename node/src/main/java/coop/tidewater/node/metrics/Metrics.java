@@ -206,6 +206,11 @@ public record Metrics(PrometheusRegistry registry) {
         progress(loop, "commons_decided_round", "The newest decided round", Progress::decidedRound);
         progress(loop, "commons_certified_height", "The newest certified block", Progress::certifiedHeight);
         progress(loop, "commons_network_height", "A height that an honest peer has", Progress::networkHeight);
+        progress(
+                loop,
+                "commons_voting_only",
+                "0, or while it is short of processor: 1 if it still executes, 2 if it follows blocks, 3 if its ledger rests",
+                now -> now.mode().ordinal());
         progress(loop, "commons_peers", "Peers with a link", Progress::peersConnected);
         progress(loop, "commons_events_held", "Events in the graph", Progress::eventsHeld);
         progress(loop, "commons_events_waiting", "Events waiting for a parent", Progress::eventsWaiting);

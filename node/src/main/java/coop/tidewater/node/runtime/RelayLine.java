@@ -33,12 +33,14 @@ public final class RelayLine {
 
     /** For a request that is relayed now. */
     synchronized Predicate<BlockHeader> at(Progress now, int supermajority) {
-        if (now.networkHeight() >= 0 && (now.isCurrent() || now.signers() + 1 >= supermajority)) {
+        // Only a node that has been current comes to be voting only.
+        boolean hasCaughtUp = now.isCurrent() || now.mode().isVotingOnly();
+        if (now.networkHeight() >= 0 && (hasCaughtUp || now.signers() + 1 >= supermajority)) {
             startingLine = Math.min(startingLine, now.networkHeight());
         }
-        long leastHeight = Math.max(now.isCurrent() ? 0 : startingLine, now.networkHeight() - Tuning.FRESH_ROUNDS);
-        long epoch = now.isCurrent() ? 0 : loggedEpoch;
-        long round = now.isCurrent() ? 0 : loggedRound - 1;
+        long leastHeight = Math.max(hasCaughtUp ? 0 : startingLine, now.networkHeight() - Tuning.FRESH_ROUNDS);
+        long epoch = hasCaughtUp ? 0 : loggedEpoch;
+        long round = hasCaughtUp ? 0 : loggedRound - 1;
         return block -> block.height() >= leastHeight
                 && (block.epoch() > epoch || (block.epoch() == epoch && block.round() >= round));
     }

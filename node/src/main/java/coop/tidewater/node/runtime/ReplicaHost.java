@@ -67,6 +67,11 @@ public record ReplicaHost(
     }
 
     @Override
+    public boolean isVotingOnly() {
+        return whileRunning().filter(now -> now.mode().isVotingOnly()).isPresent();
+    }
+
+    @Override
     public List<Integer> relays() {
         return whileRunning().map(Progress::relays).orElse(List.of());
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.protocol.block.BlockHeader;
 import coop.tidewater.protocol.crypto.Hash;
+import coop.tidewater.replica.host.Mode;
 import coop.tidewater.replica.host.Progress;
 import java.util.List;
 import java.util.Optional;
@@ -49,6 +50,7 @@ class RelayLineTest {
                 true,
                 false,
                 false,
+                Mode.FULL,
                 false,
                 List.of(1),
                 List.of(1),

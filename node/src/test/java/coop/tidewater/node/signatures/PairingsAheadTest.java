@@ -22,6 +22,7 @@ import coop.tidewater.protocol.roster.Committee;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.roster.Seat;
 import coop.tidewater.replica.Tuning;
+import coop.tidewater.replica.host.Mode;
 import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.Message;
@@ -36,8 +37,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PairingsAheadTest implements Mesh.Listener {
-    private static final Progress AT_THE_START =
-            new Progress(0, 0, 0, 0, 0, 3, 4, 0, 0, 0, true, true, true, false, List.of(), List.of(), Optional.empty());
+    private static final Progress AT_THE_START = new Progress(
+            0, 0, 0, 0, 0, 3, 4, 0, 0, 0, true, true, true, Mode.FULL, false, List.of(), List.of(), Optional.empty());
 
     private final Roster roster = new Roster(
             0, IntStream.range(0, 4).mapToObj(PairingsAheadTest::seatOf).toList());

@@ -164,8 +164,10 @@ public final class EventServer {
         return peers.get(peer).hasPushed() ? Lane.OLD_EVENTS : Lane.RETURNS;
     }
 
+    /** A node that is voting only leaves old events to others. */
     private boolean isLaneFull(int peer) {
-        return sendQueue.waitingBytes(laneOf(peer)) > sendQueue.spareBytesPerSecond() * SWEEP_MILLIS / 1000;
+        return certifier.mode().isVotingOnly()
+                || sendQueue.waitingBytes(laneOf(peer)) > sendQueue.spareBytesPerSecond() * SWEEP_MILLIS / 1000;
     }
 
     private boolean send(int peer, EventRef event, Message message, Kind asked) {

@@ -120,7 +120,9 @@ final class MissingEvents {
     }
 
     void need(EventRequest request, BufferedEvent dependent, boolean isOnItsWay) {
-        int waitMillis = isOnItsWay ? SWEEP_MILLIS : delayMillis;
+        // A node that is short of processor most likely has it among its inputs, and a pull would only add to those.
+        long waitMillis =
+                Math.max(isOnItsWay ? SWEEP_MILLIS : delayMillis, peers.link().unreadMillis());
         MissingEvent missing = open(request, dependent.sender, request.isExact() ? 0 : waitMillis);
         missing.dependents.add(dependent);
         dependent.awaited.add(missing);

@@ -29,6 +29,7 @@ public record Progress(
         boolean isSeated,
         boolean isCurrent,
         boolean isBack,
+        Mode mode,
         boolean isUplinkCongested,
         List<Integer> peersAhead,
         List<Integer> relays,

@@ -12,6 +12,8 @@ public enum Submission {
     STALLED,
     /** This node is waiting for a snapshot. */
     CATCHING_UP,
+    /** This node is too short of processor for clients. */
+    VOTING_ONLY,
     /** This node has no seat in the roster. */
     UNSEATED
 }

@@ -7,6 +7,7 @@ import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
+import static coop.tidewater.replica.Tuning.STALL_MILLIS;
 
 import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.roster.Roster;
@@ -86,6 +87,11 @@ public final class Forwarder {
     private int trialsLeft = MAX_TRIALS;
 
     private long batchesSent;
+    private boolean isIdle = true;
+
+    /** When any peer last carried anything. */
+    private long carriedMillis;
+
     private long round;
     private long roundMillis;
 
@@ -191,6 +197,7 @@ public final class Forwarder {
         to.draftBytes = 0;
         trialsLeft -= to.creditBytes == 0 ? 1 : 0;
         to.unseen.add(batch);
+        isIdle = false;
         to.unseenBytes += batch.bytes;
         to.loadBytes.add(clock.nowMillis(), batch.bytes);
         peers.send(
@@ -202,10 +209,17 @@ public final class Forwarder {
         counters.add(Mark.ITEMS_HANDED_ON, batch.actions.size());
     }
 
+    /** Whether no batch is under way. */
+    boolean isIdle() {
+        return isIdle;
+    }
+
     /** The payload is already in the {@link SeenCache}. */
     void admitted(Peer creator, Payload payload) {
         Forwardee from = of(creator);
-        from.carriedMillis = clock.nowMillis();
+        carriedMillis = clock.nowMillis();
+        from.carriedMillis = carriedMillis;
+        from.fullUntilMillis = Math.min(from.fullUntilMillis, carriedMillis + LATE_MILLIS);
         from.loadBytes.add(clock.nowMillis(), payload.sizeBytes());
         from.unseen.removeIf(batch -> hasShownUp(batch) && credit(from, batch));
         if (from.overdueTag != 0 && Arrays.stream(payload.tags()).anyMatch(tag -> tag == from.overdueTag)) {
@@ -238,10 +252,12 @@ public final class Forwarder {
         round = view.round();
         trialsLeft = Math.clamp(trialsLeft + 1, 1, MAX_TRIALS);
         long patienceMillis = patienceMillis();
+        isIdle = true;
         for (Forwardee from : forwardees) {
             if (from.unseenBytes == 0) {
                 continue;
             }
+            isIdle = false;
             from.unseen.removeIf(batch -> {
                 // In a stall every creator runs out of credit, so that time is not held against one.
                 long arrivedMillis =
@@ -309,7 +325,9 @@ public final class Forwarder {
     }
 
     private boolean backOff(Forwardee from, Batch batch) {
-        from.fullUntilMillis = clock.nowMillis() + LATE_MILLIS;
+        // One whose events are empty is not full, but takes nothing. It would seem the best choice again at once.
+        boolean carriesNothing = carriedMillis - from.carriedMillis > SLOW_MILLIS;
+        from.fullUntilMillis = clock.nowMillis() + (carriesNothing ? STALL_MILLIS : LATE_MILLIS);
         from.creditBytes = Math.max(0, from.creditBytes - 2 * batch.bytes);
         batch.actions.forEach(action -> action.wasDeclined = true);
         return recall(from, batch);

@@ -1,12 +1,14 @@
 package coop.tidewater.replica.peers;
 
 import static coop.tidewater.replica.Tuning.CONGESTED_MILLIS;
+import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.LINK_CUT;
 import static coop.tidewater.replica.Tuning.LINK_GAIN;
 import static coop.tidewater.replica.Tuning.QUEUED_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.STARVED_SHARE;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.replica.host.Clock;
 
@@ -67,6 +69,11 @@ public final class LinkEstimate {
     /** Whether late echoes may well have queued for the processor, and not for the link, and this node still reads all in good time. */
     public boolean isOnlyShortOfProcessor() {
         return isStarved && clock.nowMillis() - heardUpToMillis < STUCK_MILLIS;
+    }
+
+    /** For about how long messages wait for the replica's thread, if that is starved. */
+    public long unreadMillis() {
+        return isStarved ? Math.clamp(clock.nowMillis() - heardUpToMillis - SWEEP_MILLIS, 0, LATE_MILLIS) : 0;
     }
 
     /** @param hasPeers whether enough are connected for their silence to say anything about the link */

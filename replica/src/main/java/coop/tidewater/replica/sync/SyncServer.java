@@ -117,6 +117,11 @@ public final class SyncServer {
         }
     }
 
+    /** Whether every node with a level ledger can answer it. Texts, shards and old blocks may be on few. */
+    public static boolean isAnybodys(Message.Request request) {
+        return request instanceof Message.AskBlock || laneOf(request) == Lane.CHUNKS;
+    }
+
     public void disconnected(int peer) {
         lines.values().forEach(line -> line.turns.remove(peer));
     }

@@ -2,7 +2,6 @@ package coop.tidewater.replica.sync;
 
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
-import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static coop.tidewater.replica.Tuning.UNCERTIFIED_ROUNDS;
 
@@ -36,11 +35,6 @@ public final class VoteFirst {
     private boolean isFull;
 
     private boolean yieldsLink;
-
-    /** Counted in sweeps, since the peers last certified a block. */
-    private long stillMillis;
-
-    private long peersHeight;
 
     /** Whether the peers have stopped while it was yielding. */
     private boolean isNeeded;
@@ -100,7 +94,7 @@ public final class VoteFirst {
      * @param isAwaited whether the peers have left the graph behind, and cannot go on without it. It then never waits for the ledger
      * @param canOthersManage whether the graph's newest rounds have a supermajority without this node
      */
-    public void sweep(boolean isAwaited, boolean canOthersManage) {
+    public void sweep(boolean isAwaited, boolean canOthersManage, boolean arePeersStuck) {
         long lagBlocks = peers.honestHeight() - certifier.certified().height();
         long certifiedRound = certifier.ledgerRound() + lagBlocks;
         boolean havePeersGoneBack = peers.honestHeight() >= 0
@@ -112,13 +106,12 @@ public final class VoteFirst {
         strandedHeight = certifier.certified().height();
         // A countersigner is of use however its ledger lags, but only if its events do not slow to a crawl.
         boolean isLeftBehind = isAwaited
+                || certifier.mode().isVotingOnly()
                 || certifiedRound - graph.decidedRound() > graph.depth()
                 || (certifier.mayCountersign() && lagBlocks > UNCERTIFIED_ROUNDS / 2);
         boolean hasCaughtUp =
                 certifier.ledgerRound() >= certifier.certifiedRound() - 1 && !isLeftBehind && lagBlocks <= FRESH_ROUNDS;
         waitingBytes.headMap(certifier.ledgerRound(), true).clear();
-        stillMillis = peers.honestHeight() > peersHeight ? 0 : stillMillis + SWEEP_MILLIS;
-        peersHeight = peers.honestHeight();
         boolean isOrdering = graph.highestRound() >= certifiedRound;
         isFull = !hasCaughtUp
                 && (isFull
@@ -127,13 +120,14 @@ public final class VoteFirst {
                                         .sum()
                                 >= roomBytes);
         // A node that every round or certificate needs is never left behind. If it slowed down, so would everybody.
-        if (isFull && (isAwaited || (isOrdering && (!canOthersManage || areItsSignaturesNeeded())))) {
+        boolean isWanted = !canOthersManage || arePeersStuck || hasLatelyCountersigned();
+        if (isFull && (isAwaited || certifier.mode().isVotingOnly() || (isOrdering && isWanted))) {
             long leftRound = isAwaited ? certifiedRound : Math.min(certifiedRound, graph.decidedRound());
             waitingBytes.headMap(leftRound, true).clear();
             certifier.leaveToBlocksThrough(leftRound);
             isFull = false;
         }
-        isNeeded = yieldsLink && (isNeeded || stillMillis >= STUCK_MILLIS);
+        isNeeded = yieldsLink && (isNeeded || arePeersStuck);
         isOn = isWilling() && !peers.haveMovedOn() && (isLeftBehind || (isOn && !hasCaughtUp));
         if (isOn) {
             // A round that the floor passes undecided must be fetched, so a graph that is nearly keeping up is waited
@@ -143,9 +137,8 @@ public final class VoteFirst {
         }
     }
 
-    /** Seats may make events and sign no blocks. The peers have then lately asked this node to countersign, or have stopped. */
-    private boolean areItsSignaturesNeeded() {
-        return certifier.countersignedHeight() >= Math.max(0, peersHeight - FRESH_ROUNDS)
-                || stillMillis >= STUCK_MILLIS;
+    /** Seats may make events and sign no blocks, so that this node's signatures are needed although its events are not. */
+    private boolean hasLatelyCountersigned() {
+        return certifier.countersignedHeight() >= Math.max(0, peers.honestHeight() - FRESH_ROUNDS);
     }
 }

@@ -12,8 +12,8 @@ import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.TestNode;
-import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.certify.Certifier;
+import coop.tidewater.replica.host.Mode;
 import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventLimits;
 import java.util.List;
@@ -55,7 +55,7 @@ class VoteFirstRoomTest {
         peersReach(400);
         assertThat(voteFirst.isWilling()).isFalse();
 
-        voteFirst.sweep(true, true);
+        voteFirst.sweep(true, true, false);
 
         assertThat(voteFirst.isWilling()).isTrue();
         assertThat(certifier.certifiedRound() - certifier.ledgerRound()).isEqualTo(400);
@@ -63,10 +63,24 @@ class VoteFirstRoomTest {
     }
 
     @Test
+    void soDoesOneThatIsVotingOnlyThoughNobodyNeedsIt() {
+        certifier.keepTo(Mode.RESTING);
+        peersReach(100);
+        certifier.ordered(new OrderedRound(50, 0, 0, List.of()));
+        voteFirst.heard(EVENT);
+        voteFirst.heard(EVENT);
+
+        peersReach(400);
+
+        assertThat(voteFirst.isWilling()).isTrue();
+        assertThat(certifier.certifiedRound() - certifier.ledgerRound()).isEqualTo(400);
+    }
+
+    @Test
     void oneLiarsHeightRaisesNoFloor() {
         peersReach(0);
         node.peers.claims(1, 1_000, 0);
-        voteFirst.sweep(false, true);
+        voteFirst.sweep(false, true, false);
 
         assertThat(certifier.certifiedRound()).isEqualTo(certifier.ledgerRound());
     }
@@ -87,7 +101,7 @@ class VoteFirstRoomTest {
         LongStream.range(100, 200).forEach(this::peersReach);
         assertThat(voteFirst.isWilling()).isFalse();
 
-        LongStream.range(0, Tuning.STUCK_MILLIS / Tuning.SWEEP_MILLIS).forEach(_ -> voteFirst.sweep(false, true));
+        voteFirst.sweep(false, true, true);
         peersReach(200);
         assertThat(voteFirst.isOn()).isTrue();
     }
@@ -105,6 +119,6 @@ class VoteFirstRoomTest {
 
     private void peersReach(long height) {
         node.peers.seated().forEach(peer -> node.peers.claims(peer.id, height, 0));
-        voteFirst.sweep(false, true);
+        voteFirst.sweep(false, true, false);
     }
 }

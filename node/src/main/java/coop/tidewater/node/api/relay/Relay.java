@@ -49,6 +49,9 @@ public final class Relay {
     /** The rest is needed for catching up. */
     private static final double LINK_SHARE = 0.2;
 
+    /** Some 35 requests a second, for members who know no other node. The rest are told at once to go elsewhere. */
+    private static final double LINK_SHARE_WHILE_VOTING_ONLY = 0.002;
+
     private static final int PEERS_AT_ONCE = 4;
     private static final int HEDGES_PER_MESSAGE = 32;
     private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -67,6 +70,7 @@ public final class Relay {
     private final Host host;
     private final Verifier verifier;
     private final LinkShare share;
+    private final LinkShare trickle;
     private final Map<Long, Relayed> open = new ConcurrentHashMap<>();
     private final Map<Integer, Long> failedNanos = new ConcurrentHashMap<>();
 
@@ -81,6 +85,7 @@ public final class Relay {
         this.dice = host.dice();
         this.tags = new AtomicLong(dice.nextLong(1L << 40));
         this.share = new LinkShare(LINK_SHARE, budget, host.clock());
+        this.trickle = new LinkShare(LINK_SHARE_WHILE_VOTING_ONLY, budget, host.clock());
         this.verifier = new Verifier(ledger.genesis().hash());
         verifier.learn(ledger.genesis());
     }
@@ -104,7 +109,16 @@ public final class Relay {
 
     /** Takes what it can of those that are fit, and returns the rest: all, unless the node lags. */
     public List<Ticket> take(List<Ticket> turn, Predicate<Request> isFit) {
-        return send(turn, isFit, host.relays());
+        return send(
+                turn,
+                host.isVotingOnly() ? request -> joinsTrickle(request) && isFit.test(request) : isFit,
+                host.relays());
+    }
+
+    private boolean joinsTrickle(Request request) {
+        boolean hasRoom = trickle.hasRoom();
+        trickle.spend(hasRoom ? costBytes(request) : 0);
+        return hasRoom;
     }
 
     /** Whether the node has fallen behind, so that what waits here should be {@linkplain #hedge hedged}. */

@@ -1,0 +1,21 @@
+package coop.tidewater.replica.host;
+
+/** What a node does besides voting and countersigning. {@link VotingOnly} chooses, and any choice is safe. */
+public enum Mode {
+    /** Everything. In all other modes it is voting only: it has no clients, carries no actions, and leaves its peers to others. */
+    FULL,
+    /** It executes all the same, since a block has lacked a majority. */
+    EXECUTING,
+    /** Its ledger replays what others have certified, so it checks no action. */
+    FOLLOWING,
+    /** Its ledger stands still, since even so its events are late. */
+    RESTING;
+
+    public boolean isVotingOnly() {
+        return this != FULL;
+    }
+
+    public boolean executes() {
+        return this == FULL || this == EXECUTING;
+    }
+}
