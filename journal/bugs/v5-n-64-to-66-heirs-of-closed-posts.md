@@ -32,16 +32,36 @@ The steps before a change of keys stood in the command and in the page, and prog
 
 `key rotate` now ends by taking over from the old key, if the new one is in the same folder. Otherwise it says to keep the old key.
 
+A payer who read the old key before the rotation, and paid after it, still sealed for the old key alone. Now both outboxes and the port read the payee's card once a sealed payment has its receipt. If the envelope names none of
+the present keys, they share its secret with those. That costs one read for each sealed payment. It comes before the action leaves the outbox, so a payer who is killed does it at the repeat.
+
+| Option | Verdict |
+|---|---|
+| The ledger refuses a stale envelope | It needs no payer to come back. But it refuses a payment for the sake of its note, and has every node parse every envelope |
+| The rotation seals the old key's secret for the new one | One action for everything. But that secret also signs, wherever else the key is used |
+| **The payer forwards it** | Chosen. No new rule or format |
+
+## A program that only rotates, or only leaves (n-64)
+
+The outboxes signed both without a hand-over. They now call `handOverBefore`, and sign nothing if that fails. `leavingBehind` (`mayLeaveBehind`) insists, and the command and the page give it, having handed over themselves.
+No vote and no recovery waits for this.
+
+## The ninth member (n-65)
+
+A leaver gave the secrets to eight members, and any other had to ask those. Now every other device gets what no note has given it. In a space that hides its past those are only the devices that were added since.
+Where the past is shown and over eight devices lack something, the leaver begins key epochs that carry 16 secrets each, and reach all at once. In the test 40 new devices took under 20 actions, and a repeat none.
+It costs a leaver a read of every member's card, as a post does. It was not timed in a space of thousands.
+
 ## Tests
 
-`HandingOverTest`: `aRoutineHandOverBelievesNoMadeUpGrant`, `norDoesAMadeUpGrantAnswerARequest` and `whatIsSealedDuringARotationIsTakenOverAtItsEnd`. `KeysThatHaveLeftTest`: `aKeyIsNotSignedAwayBeforeItHasHandedOver` and
-`norIsALeavingSignedThatLeavesANewcomerWithoutThePast`. `closed.test.ts` has the made-up answer for TypeScript.
+`HandingOverTest`: `aRoutineHandOverBelievesNoMadeUpGrant`, `norDoesAMadeUpGrantAnswerARequest`, `whatIsSealedDuringARotationIsTakenOverAtItsEnd`, `soIsWhatIsPaidJustAfterIt`, `aProgramThatOnlyRotates…`, `aProgramThatOnlyLeaves…`,
+`aNinthMemberReads…` and `whereThePastIsShown…`. `KeysThatHaveLeftTest`: `aKeyIsNotSignedAwayBeforeItHasHandedOver` and `norIsALeavingSignedThatLeavesANewcomerWithoutThePast`. `PortStoreTest.aReferenceReachesAPayee…`.
+`closed.test.ts` has the made-up answer, the rotation and the leaving for TypeScript.
 
 ## Open
 
-Each has an expected failure in `HandingOverTest`.
-
-- **A program that signs a rotation itself,** without `prepareFor`, hands nothing over. Signing needs no node, so it cannot check. Guardians and officers cannot either: see [keys that have left](v4-keys-that-have-left.md).
-- **A leaver gives the secrets to eight members.** If all of those and every other holder then refuse to answer, a ninth stays locked out. Giving them to everybody takes an action for each device, of up to 33,000. Not yet tried:
-  one key epoch that carries 16 earlier ones, which would reach all members of a space that shows its past.
-- **A payer who read the old key before the rotation, and pays after it,** seals for the old key alone. That key, or the payer's `reference share`, restores the reference. Only a rule that refuses a stale envelope would end this. Not yet tried.
+- **A reference that is paid between the hand-over and the rotation,** if the new key is on another device. The payer sees the old key, which can sign nothing afterwards. It takes `key hand-over --from` with both keys, or the payer's
+  `reference share`. A rotation that names the statement's end, and is refused after a later line, would end this, and would let a stream of payments keep a key from being replaced. `HandingOverTest.alsoIfTheNewKeyIsElsewhere` is expected to fail.
+- **A program that signs without an outbox** hands nothing over, and forwards nothing. Signing needs no node, so it cannot check. Guardians and officers cannot either: see [keys that have left](v4-keys-that-have-left.md).
+- A reference is not forwarded if no node answers within 3 s of its receipt, or if the port is killed just then.
+- Beyond the eight, the leaver believes what a key epoch's maker says that it has wrapped. A device that was cheated there still has to ask.

@@ -1,16 +1,21 @@
 /** Closed spaces, across the page, the library and the command. */
 import { expect } from "@playwright/test";
 import { KeyNote } from "../src/closed/key-note.ts";
+import { FolderStore } from "../src/folder-store.ts";
 import {
+  Client,
   ClosedSpace,
   formatKeyFile,
   formatLink,
   handOverForGood,
+  Member,
   Operation,
+  Outbox,
   provePossession,
   queries,
   SigningKey,
   salted,
+  statement,
   strandedBy,
   toHex,
   type WholePost,
@@ -249,6 +254,56 @@ test("a grant that another member made up is believed neither of a third key nor
   await bens.press("Leave");
   await expect(bens.dialog).toContainText("last member");
 });
+
+async function textOf(reader: Member, space: bigint, post: WholePost): Promise<string> {
+  return new TextDecoder().decode((await new ClosedSpace(reader, space).open(post)).text);
+}
+
+const newestPostOf = async (member: Member, space: bigint) =>
+  (await member.client.read(queries.newestPost(space))).value as WholePost;
+
+test("a program that only rotates its key still reads its posts, and a reference that crosses the rotation", async ({
+  town,
+}, info) => {
+  const [ann, ben] = [await town.enrol(), await town.enrol()];
+  const space = await ann.does({ kind: "createClosedSpace", name: "Diary", showsPast: false });
+  await posts(ann, space, "Founded");
+  const post = await newestPostOf(ann, space);
+  const key = SigningKey.generate();
+  const rotation = { kind: "rotateKey", newKey: await provePossession(key, ann.account) } as const;
+  // Ben's payment is sealed and signed before the rotation, and sent after it.
+  const bensStore = new FolderStore(info.outputPath("ben"));
+  const add = bensStore.add.bind(bensStore);
+  bensStore.add = async (...stored) => {
+    await new Outbox(ann, new FolderStore(info.outputPath("ann"))).act(rotation);
+    await add(...stored);
+  };
+
+  await new Outbox(ben, bensStore).act({ kind: "transfer", recipient: ann.account, amount: 5n, reference: "Plumber" });
+
+  await town.network.settle();
+  const phone = new Member(new Client({ network: town.network.id, nodes: town.network.urls }), ann.account, key);
+  expect.soft(await textOf(phone, space, post)).toBe("Founded");
+  expect((await statement(phone.client, ann.account)).rows.map(({ line }) => line.reference)).toContain("Plumber");
+});
+
+for (const showsPast of [false, true])
+  test(`a program that only leaves reaches the new devices of more than eight members (past: ${showsPast})`, async ({
+    town,
+  }, info) => {
+    const ann = await town.enrol();
+    const space = await ann.does({ kind: "createClosedSpace", name: "Assembly", showsPast });
+    const others = await Promise.all(Array.from({ length: 10 }, () => town.enrol(0n)));
+    for (const guest of others) await admit(ann, space, guest);
+    await posts(ann, space, "Founded");
+    const post = await newestPostOf(ann, space);
+    const devices = await Promise.all(others.map((each) => each.addsDevice()));
+
+    await new Outbox(ann, new FolderStore(info.outputPath("ann"))).act({ kind: "leave", space });
+
+    await town.network.settle();
+    for (const device of devices) expect(await textOf(device, space, post)).toBe("Founded");
+  });
 
 test("nobody leaves while the only other reader is being recovered, unless they insist", async ({ town }) => {
   const [ann, ben, cy] = [await town.enrol(), await town.enrol(), await town.enrol()];

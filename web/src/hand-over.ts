@@ -1,11 +1,13 @@
 /** What a change of an account's keys means for its closed spaces and sealed references, which open only for the keys that they were given to. */
-import { hasKey, type KeyChange } from "./access.ts";
+import { accessOf, hasKey, type KeyChange, keeps } from "./access.ts";
+import type { Operation } from "./actions.ts";
 import { ClosedSpace } from "./closed/closed-space.ts";
 import type { Signer } from "./crypto.ts";
 import type { Trying } from "./failover.ts";
 import type { Member } from "./member.ts";
+import { queries } from "./queries.ts";
 import { handOverReferences, strandedReferences } from "./references.ts";
-import { equal } from "./wire.ts";
+import { equal, whole } from "./wire.ts";
 
 export interface Stranded {
   /** Closed spaces, some of whose posts would open no more. */
@@ -31,6 +33,24 @@ export async function prepareFor(
   const others = leaving.filter((key) => !isOwn(key));
   if (others.length === 0) return undefined;
   return strandedBy(member, { leaving: others, staying: staying.filter((key) => canOpen || !isOwn(key)) }, trying);
+}
+
+/**
+ * For before that operation. It hands over what a rotation of the member's key, or the leaving of a closed space, would lock for good. It does
+ * nothing for any other, so that it never holds up a recovery or the removal of a key.
+ */
+export async function handOverBefore(member: Member, operation: Operation, trying: Trying = {}): Promise<void> {
+  if (operation.kind === "rotateKey") {
+    const own = member.key.publicKey;
+    const [card] = await member.client.readNewest([queries.card(member.account)], trying);
+    const access = card?.value && accessOf(card.value, card.time);
+    if (!access || !keeps(access, own)) return;
+    const staying = access.keys.map((key) => (equal(key, own) ? operation.newKey.key : key));
+    await prepareFor(member, { leaving: [own], staying }, access.keys, trying);
+  } else if (operation.kind === "leave") {
+    const spaces = await ClosedSpace.allOf(member, trying);
+    await spaces.find(({ number }) => number === whole(operation.space))?.handOverToMembers();
+  }
 }
 
 /**

@@ -7,6 +7,7 @@ import { inVersion3 } from "./book.ts";
 import { Deadline, stoppable, submitUntilClosed, TooLate } from "./deadline.ts";
 
 import { pause, type Trying } from "./failover.ts";
+import { handOverBefore } from "./hand-over.ts";
 import type { Member, Signing } from "./member.ts";
 
 import { LooksLikeRent } from "./offers.ts";
@@ -17,7 +18,7 @@ import { planOf } from "./payment-plan.ts";
 import { queries } from "./queries.ts";
 import { type Notes, type Paid, ReceiptBook } from "./receipt-book.ts";
 import { type Entry, meaningOf, type Receipt } from "./receipts.ts";
-import { otherNamesOf, sealTransfer } from "./references.ts";
+import { forwardReference, otherNamesOf, sealTransfer } from "./references.ts";
 import type { ScheduleOperation } from "./schedules.ts";
 import { ActionClosed, isDenial, type Setback } from "./setback.ts";
 import type { AccountCard } from "./state.ts";
@@ -92,6 +93,11 @@ export interface Sending {
    * what a program has just read by itself.
    */
   readonly isPartSeen?: boolean;
+  /**
+   * A rotation or a leaving is signed without a hand-over. That is for a member who insists though encrypted texts may be lost, or who has
+   * handed them over already.
+   */
+  readonly mayLeaveBehind?: boolean;
   /** By about then the action has a receipt, or is proved `expired` or `displaced`, or is `NotSent`. See `Member.actWithin`. */
   readonly deadlineMillis?: number;
 }
@@ -261,6 +267,7 @@ export class Outbox {
     if (twin && isNewer(twin, after)) throw new AlreadyPaid({ position: twin.position, time: twin.time });
     const plain = plan.toSign === operation ? await this.#searched(operation, after) : plan.toSign;
     for (const action of this.stored()) this.member.reserve(action);
+    if (!sending.mayLeaveBehind) await handOverBefore(this.member, plain, this.options).catch(notSent);
     const signed = isPublic ? plain : await this.#sealedUnlessAName(plain).catch(notSent);
     const draft = await this.member.draft(signed, { ...this.options, lastLook }).catch(notSent);
     return { requireNew, isGuess: plan.isGuess, draft };
@@ -414,6 +421,8 @@ export class Outbox {
     const [filing] = await Promise.allSettled([this.#receipts.file(fate.entry)]);
     if (filing.status === "rejected") this.#unfiled.set(errand.id, fate.entry);
     const settled = show(opening ? { ...fate, entry: { ...fate.entry, opening } } : fate);
+    // The payment is made whatever comes of this, and the payee's former key still opens its reference.
+    await forwardReference(this.member, fate.entry, this.options).catch(() => {});
     // If it stays, the next run gets the same receipt again.
     if (filing.status === "fulfilled") await this.store.remove(errand.id).catch(() => {});
     return settled;

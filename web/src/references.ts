@@ -3,6 +3,7 @@ import { accessOf, type KeyChange, openMonths } from "./access.ts";
 import { MAX_OTHER_NAMES, type Operation, salted } from "./actions.ts";
 import { KEPT_DAYS, markOf } from "./claims.ts";
 import type { Client } from "./client.ts";
+import { pairOfDevice } from "./closed/hpke.ts";
 import { hasSettledName, settledNamesOf } from "./collected.ts";
 import { duesAt } from "./dues.ts";
 import type { Trying } from "./failover.ts";
@@ -10,7 +11,8 @@ import type { Member } from "./member.ts";
 import { commitmentOf, MAX_OPENING_BYTES, Opening, sealedReferenceIn } from "./opening.ts";
 import { foldName, isSameName } from "./payment-name.ts";
 import { type Query, queries, type Reading } from "./queries.ts";
-import { contextOf, sealEnvelope } from "./reference-envelope.ts";
+import type { Entry } from "./receipts.ts";
+import { contextOf, isAddressedTo, sealEnvelope, secretOf } from "./reference-envelope.ts";
 import { type Held, ReferenceReader, SECRETS_PER_SHARE, SharedSecrets, type Unsealed } from "./reference-reader.ts";
 import type { Account } from "./state.ts";
 import { rowsBefore } from "./statement.ts";
@@ -19,6 +21,9 @@ import { fromHex, MAX_VARINT, toHex } from "./wire.ts";
 const DAY_MILLIS = 86_400_000n;
 /** An invoice that was paid before version 4 has left the payer's lists, and only its line shows the name, under which the ledger refuses a repeat. */
 const SEARCHED_LINES = 1_000;
+
+/** A payment that is made must not wait out a stall. */
+const FORWARD_READ_MILLIS = 3_000;
 
 const NOT_ALL_GIVEN = "some references were given by no node";
 
@@ -117,6 +122,24 @@ export const handOverReferences = (member: Member, device: Uint8Array, trying: T
 export const shareReferences = async (member: Member, party: bigint, trying: Trying = {}) =>
   share(member, party, await devicesOf(member.client, [party], trying), () => true, trying);
 
+/**
+ * For once a transfer of the member's is made. If the payee has by then replaced every key that it was sealed for, their hand-over may have
+ * come too early for it. So this gives it to their present keys.
+ */
+export async function forwardReference(member: Member, { action, receipt }: Entry, trying: Trying = {}): Promise<void> {
+  const { operation } = action;
+  const post = receipt.inclusion.outcome.created;
+  if (operation.kind !== "sealedTransfer" || !("text" in operation.body)) return;
+  if (receipt.inclusion.outcome.verdict !== "done" || post === undefined) return;
+  const { client, account, key } = member;
+  const [payee, envelope] = [BigInt(operation.recipient), operation.body.text];
+  const present = await devicesOf(client, [payee], { ...trying, patienceMillis: FORWARD_READ_MILLIS });
+  if (present.length === 0 || present.some((device) => isAddressedTo(envelope, device))) return;
+  const own = { key: key.publicKey, pair: await pairOfDevice(key) };
+  const secret = await secretOf(envelope, contextOf(client.verifier.network, account, payee), [own]);
+  if (secret) await sendShare(member, payee, present, [{ post, secret }], trying);
+}
+
 /** How many of the member's references open for a key that is `leaving`, and for none that is `staying`. */
 export async function strandedReferences(member: Member, { leaving, staying }: KeyChange, trying: Trying = {}) {
   let count = 0;
@@ -153,15 +176,21 @@ async function share(
     found.push({ state: "unavailable" });
   }
   const gathered = found.filter((each) => each.state === "open");
-  for (let first = 0; first < gathered.length; first += SECRETS_PER_SHARE) {
-    const plain = SharedSecrets.encode(gathered.slice(first, first + SECRETS_PER_SHARE));
-    const { receipt } = await member.act(
-      { kind: "shareReferences", account: party, body: await envelopeFor(member, party, devices, plain) },
-      trying,
-    );
-    const { verdict } = receipt.inclusion.outcome;
-    if (verdict !== "done") throw new Error(`the ledger refused to pass the references on: ${verdict}`);
-  }
+  for (let first = 0; first < gathered.length; first += SECRETS_PER_SHARE)
+    await sendShare(member, party, devices, gathered.slice(first, first + SECRETS_PER_SHARE), trying);
   if (found.some(({ state }) => state === "unavailable")) throw new Error(NOT_ALL_GIVEN);
   return gathered.length;
+}
+
+async function sendShare(
+  member: Member,
+  party: bigint,
+  devices: Uint8Array[],
+  secrets: { post: bigint; secret: Uint8Array }[],
+  trying: Trying,
+): Promise<void> {
+  const body = await envelopeFor(member, party, devices, SharedSecrets.encode(secrets));
+  const { receipt } = await member.act({ kind: "shareReferences", account: party, body }, trying);
+  const { verdict } = receipt.inclusion.outcome;
+  if (verdict !== "done") throw new Error(`the ledger refused to pass the references on: ${verdict}`);
 }

@@ -119,7 +119,7 @@ export async function reviewChange(
     button,
     async act() {
       if (changesOwnKeys) await refuseToLose(session, keys, access, loss);
-      await session.outbox.send(change);
+      await session.outbox.send(change, undefined, { mayLeaveBehind: true });
     },
   };
 }

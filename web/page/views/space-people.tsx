@@ -79,7 +79,7 @@ function reviewLeaving({ session, number, space }: Props, role: Role | undefined
           );
         }
       }
-      await session.outbox.send({ kind: "leave", space: number });
+      await session.outbox.send({ kind: "leave", space: number }, undefined, { mayLeaveBehind: true });
     },
   };
 }

@@ -14,12 +14,12 @@ import { pairOfDevice } from "./hpke.ts";
 import { epochsAmong, KeyLog } from "./key-log.ts";
 import { type Holder, isHolder, type KeyEpoch, KeyNote, MAX_EXCHANGED_EPOCHS } from "./key-note.ts";
 import { Renewal } from "./renewal.ts";
-import { inParts, SpaceView } from "./space-view.ts";
+import { type Closed, inParts, SpaceView } from "./space-view.ts";
 
 export const MAX_SEALED_BYTES = MAX_POST_BYTES - 64;
 /** Each is lost only to a change of members, or to another member's key epoch. */
 export const MAX_SEALINGS = 8;
-/** So many other members have each secret when one leaves. Any further ones ask those. */
+/** So many other members surely have each secret when one leaves. A device that a note's maker has cheated asks those. */
 const KEEPERS = 8;
 
 /**
@@ -197,11 +197,14 @@ export class ClosedSpace {
    */
   async handOverToMembers(): Promise<void> {
     if (!(await this.#view.hasOwn(this.#own))) return;
+    const members = await this.#view.members();
+    const devices = await this.#view.holdersOf(members.filter((member) => member !== this.member.account));
+    await this.#carryThePastTo(devices);
     const { secrecy } = await this.#view.space();
     const given = this.#log.withoutTheUnavailable();
     const keepers = new Map(epochsAmong(await given.back(secrecy, Infinity)).map((epoch) => [epoch, 0]));
     const awaited = new Set<bigint>();
-    for (const member of await this.#view.members()) {
+    for (const member of members) {
       const owed = member === this.member.account ? [] : await given.owedTo(member, secrecy, [...keepers.keys()]);
       for (const epoch of owed) awaited.add(epoch);
       if (owed.length === 0 || !(await this.#bequeath(given, member, owed))) continue;
@@ -211,6 +214,8 @@ export class ClosedSpace {
         else keepers.set(epoch, count);
       }
     }
+    for (const [heir, epochs] of await this.#lackingAmong(devices, given))
+      await this.#grant(given, (await this.#view.space()).secrecy, heir, epochs, () => this.#isMember(heir));
     const opened = await given.secretsOf(secrecy, [...awaited]);
     const others = (await this.#view.holdersOf([this.member.account])).filter((each) => !isHolder(this.#own)(each));
     const elsewhere = await this.#addressedToAny(
@@ -225,6 +230,40 @@ export class ClosedSpace {
       );
     if (elsewhere.some((epoch) => awaited.has(epoch) && !opened.has(epoch)))
       throw new Error("some posts open only on another device of this account, which must hand them over first");
+  }
+
+  /** A grant reaches one device, and a key epoch all. So where many lack secrets that all may have, new key epochs carry those. */
+  async #carryThePastTo(devices: readonly Holder[]): Promise<void> {
+    const posted: bigint[] = [];
+    for (let [vain, leastMissing] = [0, Infinity]; vain < MAX_SEALINGS; ) {
+      const space = await this.#view.space();
+      const notes = this.#log.withoutTheUnavailable();
+      const lacking = space.secrecy.showsPast ? await this.#lackingAmong(devices, notes) : [];
+      if (lacking.length <= KEEPERS) return;
+      const missing = new Set<bigint>();
+      for (const [, epochs] of lacking) for (const epoch of epochs) missing.add(epoch);
+      if (missing.size >= leastMissing) vain++;
+      leastMissing = Math.min(leastMissing, missing.size);
+      const newestFirst = [...missing].sort((one, other) => Number(other - one));
+      await this.#renew(new Renewal(this.#view, notes, this.#envelopes, this.member), space, posted, newestFirst);
+    }
+  }
+
+  /** By device, the key epochs that this one opens and that one may, though no note gives them to it. */
+  async #lackingAmong(devices: readonly Holder[], notes: KeyLog): Promise<[Holder, bigint[]][]> {
+    const { secrecy } = await this.#view.space();
+    const opened = [...(await notes.secretsOf(secrecy, epochsAmong(await notes.back(secrecy, Infinity)))).keys()];
+    const lacking: [Holder, bigint[]][] = [];
+    for (const device of devices) {
+      const held = await notes.givenTo(secrecy, device);
+      const owed = await notes.owedTo(
+        device.account,
+        secrecy,
+        opened.filter((epoch) => !held.has(epoch)),
+      );
+      if (owed.length > 0) lacking.push([device, owed]);
+    }
+    return lacking;
   }
 
   /** Says whether that member can be counted on to keep them. */
@@ -292,24 +331,24 @@ export class ClosedSpace {
         secrecy,
         secrecy: { keyEpoch },
       } = space;
-      const renewal = new Renewal(
-        this.#view,
-        this.#log.withoutTheUnavailable(),
-        this.#envelopes,
-        this.member,
-        checksEveryMember,
-      );
+      const notes = this.#log.withoutTheUnavailable();
+      const renewal = new Renewal(this.#view, notes, this.#envelopes, this.member, checksEveryMember);
       if (keyEpoch !== undefined && (await renewal.isSound(space, keyEpoch))) return { ...secrecy, keyEpoch };
       if (!(await this.#view.hasOwn(this.#own)))
         throw new Error(`this key is not that of a member of space ${this.#view.number}`);
       if (tries === MAX_SEALINGS) throw new Error("the space's members or keys keep changing; try again");
-      const next = await renewal.next(
-        space,
-        posted,
-        async (group) => (await this.#send("key group", secrecy, group)).created as bigint,
-      );
-      await this.#send("key epoch", secrecy, next);
+      await this.#renew(renewal, space, posted);
     }
+  }
+
+  async #renew(renewal: Renewal, space: Closed, posted: bigint[], past?: bigint[]): Promise<void> {
+    const next = await renewal.next(
+      space,
+      posted,
+      async (group) => (await this.#send("key group", space.secrecy, group)).created as bigint,
+      past,
+    );
+    await this.#send("key epoch", space.secrecy, next);
   }
 
   /** What each device has lately asked for, and not surely been granted since. */

@@ -59,8 +59,14 @@ export class Renewal {
    * Read the space before this reads its members: the ledger then refuses the key epoch if they have changed since, whatever a node has hidden.
    * @param posted groups of earlier tries, to which it adds those that it posts
    * @param post puts a group on the ledger, and gives its number
+   * @param wanted the key epochs that it is to carry, as far as there is room and the space shows its past. By default, the recent ones
    */
-  async next(space: Closed, posted: bigint[], post: (group: Group) => Promise<bigint>): Promise<KeyEpoch> {
+  async next(
+    space: Closed,
+    posted: bigint[],
+    post: (group: Group) => Promise<bigint>,
+    wanted?: bigint[],
+  ): Promise<KeyEpoch> {
     const { log, envelopes, own } = this;
     const { secrecy } = space;
     const members = await this.view.members();
@@ -90,7 +96,7 @@ export class Renewal {
       sending.push(sent);
     }
     await Promise.all(sending);
-    const past = secrecy.showsPast ? epochsAmong(await log.back(secrecy)).slice(0, MAX_PAST) : [];
+    const past = secrecy.showsPast ? (wanted ?? epochsAmong(await log.back(secrecy))).slice(0, MAX_PAST) : [];
     return envelopes.newEpoch(secrecy.turn, own.account, own.key, groups, await log.secretsOf(secrecy, past));
   }
 

@@ -79,6 +79,10 @@ final class Assembly {
     }
 
     Assembly(LedgerClient client, Wallet.Key stewards, int size) {
+        this(client, stewards, size, false);
+    }
+
+    Assembly(LedgerClient client, Wallet.Key stewards, int size, boolean showsPast) {
         this.client = client;
         Member steward = client.member(stewards.account().orElseThrow(), stewards.secret())
                 .join();
@@ -91,7 +95,7 @@ final class Assembly {
                 .mapToObj(at -> new Device(opened.get(at).created().orElseThrow(), keys.get(at), 0))
                 .toList();
         Device admin = members.getFirst();
-        this.space = admin.does(new Operation.CreateClosedSpace("Assembly", false))
+        this.space = admin.does(new Operation.CreateClosedSpace("Assembly", showsPast))
                 .created()
                 .orElseThrow();
         done(members.stream()

@@ -4,21 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.cli.user.Wallet;
 import coop.tidewater.client.AccountName;
+import coop.tidewater.client.Endpoint;
+import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Patience;
 import coop.tidewater.client.SharedLink;
+import coop.tidewater.client.closed.KeyNote;
 import coop.tidewater.client.outbox.Intention;
 import coop.tidewater.client.outbox.Outbox;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Seal;
 import coop.tidewater.protocol.api.Problem;
+import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.proof.Query;
+import coop.tidewater.protocol.proof.WholePost;
 import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -228,7 +235,8 @@ class HandingOverTest {
             try (var client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {
                 var rotation = new Operation.RotateKey(wallet.keyFor(0, "phone"));
                 new Outbox(client, wallet.path())
-                        .perform(Intention.of(0, wallet.key("alice").secret(), rotation));
+                        .perform(Intention.of(0, wallet.key("alice").secret(), rotation)
+                                .leavingBehind());
             }
 
             network.succeeds("key rotate phone --as alice");
@@ -238,10 +246,38 @@ class HandingOverTest {
         }
     }
 
+    /** The payer sees the old key, and the old key can sign nothing after its rotation. */
     @Test
     @ExpectedToFail(
-            value = "v5-n-64-to-66: the ledger takes an envelope for a key that has left",
+            value = "v5-n-64-to-66: only whoever has both keys can take it over",
             withExceptions = AssertionError.class)
+    void alsoIfTheNewKeyIsElsewhere() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            Wallet wallet = network.wallet();
+            network.succeeds("key new phone");
+            var isFirst = new AtomicBoolean(true);
+            try (var node = new FalseNode(asked -> {
+                        if (asked.request() instanceof Request.Submit submit
+                                && Action.of(submit.action().bytes()).operation() instanceof Operation.RotateKey
+                                && isFirst.getAndSet(false)) {
+                            network.succeeds("pay alice 5 --reference Plumber --as bob");
+                        }
+                        return network.ask(asked);
+                    });
+                    var client = LedgerClient.of(
+                            wallet.network().id(), List.of(Endpoint.parse(node.listen())), Patience.STANDARD)) {
+                var rotation = new Operation.RotateKey(wallet.keyFor(0, "phone"));
+                new Outbox(client, wallet.path())
+                        .perform(Intention.of(0, wallet.key("alice").secret(), rotation));
+            }
+
+            wallet.link(wallet.key("phone"), 0);
+            keepOnly("phone", network);
+            assertThat(network.succeeds("statement phone")).contains("Plumber");
+        }
+    }
+
+    @Test
     void soIsWhatIsPaidJustAfterIt() throws IOException {
         try (var network = new SmallNetwork(folder)) {
             network.succeeds("key new phone");
@@ -257,9 +293,6 @@ class HandingOverTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "v5-n-64-to-66: an outbox signs a rotation without a hand-over",
-            withExceptions = AssertionError.class)
     void aProgramThatOnlyRotatesItsKeyStillReadsItsPosts() throws IOException {
         try (var network = new SmallNetwork(folder)) {
             Wallet wallet = network.wallet();
@@ -278,9 +311,6 @@ class HandingOverTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "v5-n-64-to-66: a leaver gives the secrets to eight members",
-            withExceptions = AssertionError.class)
     void aNinthMemberReadsThoughTheFirstEightNeverAnswer() throws IOException {
         try (var network = new SmallNetwork(folder);
                 var client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD)) {
@@ -296,6 +326,54 @@ class HandingOverTest {
             leaver.visit().handOverToMembers();
 
             assertThat(ninth.readsTheNewest()).hasValue("minutes");
+        }
+    }
+
+    /** More notes lie between the two posts than a key epoch looks back, so the second does not carry the first's secret. */
+    @Test
+    void whereThePastIsShownAFewKeyEpochsReachAnyNumberOfNewDevices() throws IOException {
+        try (var network = new SmallNetwork(folder);
+                var client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD)) {
+            var assembly = new Assembly(client, network.wallet().key("steward"), 60, true);
+            Assembly.Device leaver = assembly.members.getFirst();
+            leaver.posts("minutes");
+            WholePost minutes = client.read(new Query.OfNewestPost(assembly.space))
+                    .join()
+                    .value()
+                    .orElseThrow();
+            var ask = new KeyNote.Ask(new KeyNote.Holder(leaver.account, leaver.key.publicKey()), List.of());
+            for (int note = 0; note < 32; note++) {
+                leaver.does(Operation.Publish.of(assembly.space, ask.bytes())
+                        .under(new Seal(Seal.Purpose.KEY_EXCHANGE, 0)));
+            }
+            List<Assembly.Device> added = assembly.members.stream()
+                    .skip(20)
+                    .map(Assembly.Device::addsAnother)
+                    .toList();
+            leaver.posts("farewell");
+
+            var sent = new ArrayList<Action>();
+            leaver.visit(sent::add).handOverToMembers();
+            int atFirst = sent.size();
+            leaver.visit(sent::add).handOverToMembers();
+
+            assertThat(added)
+                    .allMatch(device -> device.visit().open(minutes).text().isPresent());
+            assertThat(sent).hasSize(atFirst).hasSizeLessThan(added.size() / 2);
+        }
+    }
+
+    @Test
+    void aProgramThatOnlyLeavesHandsOverToo() throws IOException {
+        try (var network = new SmallNetwork(folder)) {
+            Wallet wallet = network.wallet();
+            postBeforeBobJoins(" --show-past", network);
+            try (var client = wallet.clientOf(wallet.network(), Patience.STANDARD)) {
+                new Outbox(client, wallet.path())
+                        .perform(Intention.of(0, wallet.key("alice").secret(), new Operation.Leave(1)));
+            }
+
+            assertThat(network.succeeds("space read 1 --as bob")).contains("minutes");
         }
     }
 

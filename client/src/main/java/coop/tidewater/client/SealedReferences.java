@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -53,6 +54,9 @@ public final class SealedReferences {
 
     /** Of one sender, who could otherwise keep a reader busy for good. */
     private static final int MAX_SHARES_READ = 256;
+
+    /** A payment that is made must not wait out a stall. */
+    private static final int FORWARD_READ_SECONDS = 3;
 
     private record Unsealed(long post, byte[] secret, Opening opening) {}
 
@@ -143,11 +147,49 @@ public final class SealedReferences {
     /** From the envelope of a transfer that this account has signed, and need not have sent. It asks no node. */
     public Optional<Opening> openOwn(SealedTransfer sealed) {
         Hash context = contextOf(account, sealed.recipient());
-        byte[] body = sealed.post().body();
-        return ReferenceEnvelope.of(Arrays.copyOfRange(body, Math.min(Post.SALT_BYTES, body.length), body.length))
+        return envelopeIn(sealed)
                 .flatMap(envelope -> ownSecretOf(envelope, context).flatMap(secret -> envelope.open(context, secret)))
                 .flatMap(plain -> ReferenceEnvelope.parse(plain, Opening::decode))
                 .filter(opening -> opening.commitment().equals(sealed.commitment()));
+    }
+
+    private static Optional<ReferenceEnvelope> envelopeIn(SealedTransfer sealed) {
+        byte[] body = sealed.post().body();
+        return ReferenceEnvelope.of(Arrays.copyOfRange(body, Math.min(Post.SALT_BYTES, body.length), body.length));
+    }
+
+    /**
+     * For once an action has its receipt. If it has paid a payee who by then had replaced every key that its reference is sealed for, their
+     * hand-over may have come too early for it. So this gives it to their present keys, provided that the client reads as the action's key.
+     */
+    public static void forward(
+            LedgerClient client,
+            Action action,
+            Receipt receipt,
+            Function<SigningKey, Function<Operation, Action>> signer) {
+        if (action.operation() instanceof SealedTransfer sealed
+                && receipt.outcome().succeeded()) {
+            client.readingKeys().of(action.signer()).stream()
+                    .filter(key -> key.publicKey().equals(action.key()))
+                    .findFirst()
+                    .ifPresent(key ->
+                            new SealedReferences(client, action.signer()).forward(sealed, receipt, signer.apply(key)));
+        }
+    }
+
+    private void forward(SealedTransfer sealed, Receipt receipt, Function<Operation, Action> sign) {
+        client.haveSeen(receipt.block());
+        List<PublicKey> present = devicesOf(sealed.recipient())
+                .orTimeout(FORWARD_READ_SECONDS, TimeUnit.SECONDS)
+                .join();
+        envelopeIn(sealed)
+                .filter(envelope -> !present.isEmpty() && present.stream().noneMatch(envelope::isAddressedTo))
+                .flatMap(envelope -> ownSecretOf(envelope, contextOf(account, sealed.recipient())))
+                .ifPresent(secret -> send(
+                        sealed.recipient(),
+                        present,
+                        List.of(Map.entry(receipt.outcome().created().orElseThrow(), secret)),
+                        sign));
     }
 
     /** For checks against paying twice, so one that does not open may be called anything. */
@@ -328,12 +370,11 @@ public final class SealedReferences {
             failure.set(e);
         }
         gathered.stream().gather(Gatherers.windowFixed(SECRETS_PER_SHARE)).forEach(part -> {
-            byte[] plain = new Encoder()
-                    .list(part, (each, out) -> out.varint(each.post).raw(each.secret))
-                    .toBytes();
-            Outcome outcome = client.submit(sign.apply(new ShareReferences(envelopeFor(party, readers, plain))))
-                    .join()
-                    .outcome();
+            Outcome outcome = send(
+                    party,
+                    readers,
+                    part.stream().map(each -> Map.entry(each.post, each.secret)).toList(),
+                    sign);
             if (!outcome.succeeded()) {
                 failure.set(new CompletionException(
                         new IllegalStateException(outcome.verdict().reason())));
@@ -344,5 +385,19 @@ public final class SealedReferences {
             throw unread;
         }
         return gathered.size();
+    }
+
+    /** @param secrets by post */
+    private Outcome send(
+            long party,
+            List<PublicKey> readers,
+            List<Map.Entry<Long, byte[]>> secrets,
+            Function<Operation, Action> sign) {
+        byte[] plain = new Encoder()
+                .list(secrets, (each, out) -> out.varint(each.getKey()).raw(each.getValue()))
+                .toBytes();
+        return client.submit(sign.apply(new ShareReferences(envelopeFor(party, readers, plain))))
+                .join()
+                .outcome();
     }
 }

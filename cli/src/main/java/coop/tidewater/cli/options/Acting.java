@@ -288,8 +288,10 @@ public final class Acting {
 
     private Intention intentOf(Operation operation, Wallet.Key key, Session session) {
         long readPosition = session.lastReadPosition();
-        Intention intent =
-                Intention.of(session.accountOf(key), key.secret(), operation).workedOutAt(readPosition);
+        // The commands hand over by themselves, since they say in their own words what is stranded.
+        Intention intent = Intention.of(session.accountOf(key), key.secret(), operation)
+                .workedOutAt(readPosition)
+                .leavingBehind();
         Intention shown = sealsReference ? intent : intent.withPublicReference();
         Intention meant = besideRent ? shown.besideRent() : shown;
         Intention stated = isPartSeen ? meant.asSeen() : meant;

@@ -56,7 +56,7 @@ public final class ClosedSpace {
     /** Each is lost only to a change of members, or to another member's key epoch. */
     public static final int MAX_TRIES = 8;
 
-    /** So many other members have each secret when one leaves. Any further ones ask those. */
+    /** So many other members surely have each secret when one leaves. A device that a note's maker has cheated asks those. */
     private static final int KEEPERS = 8;
 
     private final LedgerClient client;
@@ -227,12 +227,16 @@ public final class ClosedSpace {
         if (!isMember()) {
             return;
         }
+        List<Long> members = view.members();
+        List<Holder> others = view.holdersOf(
+                members.stream().filter(member -> member != own.account()).toList());
+        carryThePastTo(others);
         Secrecy secrecy = secrecy();
         KeyLog given = log.withoutTheUnavailable();
         var keepers = new LinkedHashMap<Long, Integer>();
         KeyLog.epochsAmong(given.back(secrecy)).forEach(epoch -> keepers.put(epoch, 0));
         var awaited = new TreeSet<Long>();
-        for (long member : view.members()) {
+        for (long member : members) {
             List<Long> owed = keepers.keySet().stream()
                     .filter(epoch -> member != own.account() && given.entitles(secrecy, epoch, member))
                     .toList();
@@ -242,6 +246,8 @@ public final class ClosedSpace {
                 keepers.values().removeIf(count -> count == KEEPERS);
             }
         }
+        lackingAmong(others, given)
+                .forEach((heir, epochs) -> grant(given, secrecy(), heir, epochs.stream(), this::isMember));
         Set<Long> opened = given.secretsOf(secrecy, List.copyOf(awaited)).keySet();
         List<PublicKey> devices =
                 view.holdersOf(List.of(own.account())).stream().map(Holder::key).toList();
@@ -256,6 +262,49 @@ public final class ClosedSpace {
             throw new ClosedSpaceException(
                     "some posts open only on another device of this account, which must hand them over first");
         }
+    }
+
+    /** A grant reaches one device, and a key epoch all. So where many lack secrets that all may have, new key epochs carry those. */
+    private void carryThePastTo(List<Holder> others) {
+        var posted = new ArrayList<Long>();
+        int leastMissing = Integer.MAX_VALUE;
+        for (int vain = 0; vain < MAX_TRIES; ) {
+            Space space = space();
+            KeyLog notes = log.withoutTheUnavailable();
+            Map<Holder, List<Long>> lacking =
+                    space.secrecy().orElseThrow().showsPast() ? lackingAmong(others, notes) : Map.of();
+            if (lacking.size() <= KEEPERS) {
+                return;
+            }
+            var missing = new TreeSet<Long>();
+            lacking.values().forEach(missing::addAll);
+            vain += missing.size() < leastMissing ? 0 : 1;
+            leastMissing = Math.min(leastMissing, missing.size());
+            renew(
+                    new Renewal(view, notes, envelopes, own.account(), key, true),
+                    space,
+                    posted,
+                    missing.reversed().stream());
+        }
+    }
+
+    /** By device, the key epochs that this one opens and that one may, though no note gives them to it. */
+    private Map<Holder, List<Long>> lackingAmong(List<Holder> devices, KeyLog notes) {
+        Secrecy secrecy = secrecy();
+        Set<Long> opened = notes.secretsOf(
+                        secrecy, KeyLog.epochsAmong(notes.back(secrecy)).toList())
+                .keySet();
+        var lacking = new LinkedHashMap<Holder, List<Long>>();
+        for (Holder device : devices) {
+            Set<Long> held = notes.givenTo(secrecy, device);
+            List<Long> owed = opened.stream()
+                    .filter(epoch -> !held.contains(epoch) && notes.entitles(secrecy, epoch, device.account()))
+                    .toList();
+            if (!owed.isEmpty()) {
+                lacking.put(device, owed);
+            }
+        }
+        return lacking;
     }
 
     /** Says whether that member can be counted on to keep them. */
@@ -353,14 +402,23 @@ public final class ClosedSpace {
             if (tries == MAX_TRIES) {
                 throw new ClosedSpaceException("the space's members or keys keep changing; try again");
             }
-            KeyEpoch next = renewal.next(
+            renew(
+                    renewal,
                     space,
                     posted,
-                    group -> send(Seal.Purpose.KEY_GROUP, secrecy, group)
-                            .created()
-                            .orElseThrow());
-            send(Seal.Purpose.KEY_EPOCH, secrecy, next);
+                    KeyLog.epochsAmong(renewal.log().back(secrecy).limit(KeyLog.RECENT_NOTES)));
         }
+    }
+
+    /** @param past the key epochs that it is to carry, as far as there is room and the space shows its past */
+    private void renew(Renewal renewal, Space space, List<Long> posted, Stream<Long> past) {
+        Secrecy secrecy = space.secrecy().orElseThrow();
+        KeyEpoch next = renewal.next(
+                space,
+                posted,
+                past.limit(secrecy.showsPast() ? KeyEpoch.MAX_PAST : 0).toList(),
+                group -> send(Seal.Purpose.KEY_GROUP, secrecy, group).created().orElseThrow());
+        send(Seal.Purpose.KEY_EPOCH, secrecy, next);
     }
 
     /** What each device has lately asked for, and not surely been granted since. */

@@ -66,9 +66,10 @@ record Renewal(
      * Read the space before this reads its members: the ledger then refuses the key epoch if they have changed since, whatever a node has hidden.
      *
      * @param posted groups of earlier tries, to which it adds those that it posts
+     * @param past earlier key epochs, whose secrets it carries if this device has them
      * @param post puts a group on the ledger, and gives its number
      */
-    KeyEpoch next(Space space, List<Long> posted, Function<Group, Long> post) {
+    KeyEpoch next(Space space, List<Long> posted, List<Long> past, Function<Group, Long> post) {
         Secrecy secrecy = space.secrecy().orElseThrow();
         List<Long> members = view.members();
         List<Long> earlier = KeyLog.epochsAmong(log.back(secrecy).limit(8 * KeyLog.RECENT_NOTES))
@@ -93,9 +94,6 @@ record Renewal(
             posted.add(post.apply(group));
             groups.put(posted.getLast(), group);
         }
-        List<Long> past = KeyLog.epochsAmong(log.back(secrecy).limit(secrecy.showsPast() ? KeyLog.RECENT_NOTES : 0))
-                .limit(KeyEpoch.MAX_PAST)
-                .toList();
         return envelopes.newEpoch(secrecy.turn(), account, key, groups, log.secretsOf(secrecy, past));
     }
 

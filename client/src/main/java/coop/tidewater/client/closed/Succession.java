@@ -1,9 +1,12 @@
 package coop.tidewater.client.closed;
 
+import coop.tidewater.client.Cards;
 import coop.tidewater.client.KeyChange;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.SealedReferences;
+import coop.tidewater.protocol.access.Access;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.NewKey;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.PublicKey;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -45,6 +48,29 @@ public record Succession(LedgerClient client, long account, SigningKey key, Func
         List<PublicKey> others =
                 change.leaving().stream().filter(each -> !each.equals(own)).toList();
         return strandedBy(new KeyChange(others, change.staying()));
+    }
+
+    /**
+     * For before that operation. It hands over what a rotation of this key, or the leaving of a closed space, would lock for good. It does
+     * nothing for any other, so that it never holds up a recovery or the removal of a key.
+     */
+    public void handOverBefore(Operation operation) {
+        if (operation instanceof Operation.RotateKey(NewKey next)) {
+            var now = Cards.of(client, account).join();
+            now.value()
+                    .map(card -> card.accessAt(now.block().timeMillis()))
+                    .filter(access -> access.keeps(key.publicKey()))
+                    .map(Access::keys)
+                    .ifPresent(present -> {
+                        List<PublicKey> staying = present.stream()
+                                .map(each -> each.equals(key.publicKey()) ? next.key() : each)
+                                .toList();
+                        var _ = prepareFor(new KeyChange(List.of(key.publicKey()), staying), present);
+                    });
+        } else if (operation instanceof Operation.Leave leave
+                && ClosedSpace.allOf(client, account).contains(leave.space())) {
+            space(leave.space()).handOverToMembers();
+        }
     }
 
     /** What the account could no longer read after that change. It sends nothing. */

@@ -42,6 +42,7 @@ import java.util.function.Predicate;
  * @param isBesideRent the member's word that a payment is for none of the debts to its payee
  * @param isPublic a transfer's reference is not to be sealed
  * @param isPartSeen the member has seen what the operation says is paid or held so far
+ * @param mayLeaveBehind a rotation or a leaving is signed without a hand-over
  */
 public record Intention(
         long account,
@@ -51,34 +52,51 @@ public record Intention(
         long readPosition,
         boolean isBesideRent,
         boolean isPublic,
-        boolean isPartSeen) {
+        boolean isPartSeen,
+        boolean mayLeaveBehind) {
     public static Intention of(long account, SigningKey key, Operation operation) {
-        return new Intention(account, key, operation, OptionalLong.empty(), 0, false, false, false);
+        return new Intention(account, key, operation, OptionalLong.empty(), 0, false, false, false, false);
     }
 
     /** The same once more. This is as safe to repeat, since the action at that position is then no longer the last. */
     public Intention againAfter(long position) {
         return new Intention(
-                account, key, operation, OptionalLong.of(position), readPosition, isBesideRent, isPublic, isPartSeen);
+                account,
+                key,
+                operation,
+                OptionalLong.of(position),
+                readPosition,
+                isBesideRent,
+                isPublic,
+                isPartSeen,
+                mayLeaveBehind);
     }
 
     public Intention workedOutAt(long position) {
-        return new Intention(account, key, operation, again, position, isBesideRent, isPublic, isPartSeen);
+        return new Intention(
+                account, key, operation, again, position, isBesideRent, isPublic, isPartSeen, mayLeaveBehind);
     }
 
     /** The payment is for something else than the rents, invoices and refunds that the member owes its payee. */
     public Intention besideRent() {
-        return new Intention(account, key, operation, again, readPosition, true, isPublic, isPartSeen);
+        return new Intention(account, key, operation, again, readPosition, true, isPublic, isPartSeen, mayLeaveBehind);
     }
 
     /** Operators can then read it for ever, and so can a payee's program that has no key. */
     public Intention withPublicReference() {
-        return new Intention(account, key, operation, again, readPosition, isBesideRent, true, isPartSeen);
+        return new Intention(
+                account, key, operation, again, readPosition, isBesideRent, true, isPartSeen, mayLeaveBehind);
     }
 
     /** An equal part that the debt already shows is then no reason to ask. Never say so of what a program has just read by itself. */
     public Intention asSeen() {
-        return new Intention(account, key, operation, again, readPosition, isBesideRent, isPublic, true);
+        return new Intention(
+                account, key, operation, again, readPosition, isBesideRent, isPublic, true, mayLeaveBehind);
+    }
+
+    /** For a member who insists on a rotation or a leaving though encrypted texts may be lost by it, or who has handed them over already. */
+    public Intention leavingBehind() {
+        return new Intention(account, key, operation, again, readPosition, isBesideRent, isPublic, isPartSeen, true);
     }
 
     /** Whether the folder keeps such an action for good. */

@@ -7,6 +7,7 @@ import coop.tidewater.client.LedgerException;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.SealedReferences;
 import coop.tidewater.client.closed.ClosedSpace;
+import coop.tidewater.client.closed.Succession;
 import coop.tidewater.client.payments.PaymentPlan;
 import coop.tidewater.client.payments.PublicNames;
 import coop.tidewater.client.payments.Version1Forms;
@@ -28,6 +29,8 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.schedule.Schedule;
 import coop.tidewater.protocol.statement.StatementLine;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +38,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -43,7 +47,8 @@ import java.util.stream.Stream;
  * new, equal one, so it does not guess: while an equal one is done, or may yet be, it signs no second. Unlike the rest of the client, it blocks.
  *
  * <p>A payment under the name of a debt is signed as a payment of that very debt. One that goes to a creditor and names none is not signed
- * without the member's word. It seals a transfer's reference, unless that is one of the two parties' {@link PublicNames}.
+ * without the member's word. It seals a transfer's reference, unless that is one of the two parties' {@link PublicNames}. Before a
+ * rotation or a leaving it {@linkplain Succession#handOverBefore hands over}, and signs nothing if that fails.
  *
  * {@snippet :
  * var outbox = new Outbox(client, Path.of("till"));
@@ -189,6 +194,14 @@ public final class Outbox {
             Action action;
             try {
                 var draft = UnsignedAction.inTime(client, deadline, () -> {
+                    if (!intent.mayLeaveBehind()) {
+                        new Succession(
+                                        client,
+                                        intent.account(),
+                                        intent.key(),
+                                        signerFor(intent.account(), intent.key()))
+                                .handOverBefore(intent.operation());
+                    }
                     Repeats.Decision decision =
                             decide(last, intent, planOf(intent).withPaid(paidSoFar), search());
                     isGuess.set(decision.isGuess());
@@ -278,6 +291,17 @@ public final class Outbox {
                                 : 0);
     }
 
+    /** For the notes that pass secrets on. None does harm if it is repeated, so the folder keeps none. */
+    private Function<Operation, Action> signerFor(long account, SigningKey key) {
+        return operation -> {
+            try {
+                return memberFor(account, key, 1).sign(operation);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+    }
+
     private Member memberFor(long account, SigningKey key, int actions) throws IOException {
         return new Member(folder.network(), account, key, reserveNumbers(account, key, actions), client.clock());
     }
@@ -345,10 +369,22 @@ public final class Outbox {
 
     /** The caller's very last step: if it is killed before, its repeat must find the action. */
     public void close(Sent sent) throws IOException {
+        if (Files.exists(folder.fileOf(sent.action()))) {
+            forwardReference(sent.action(), sent.receipt());
+        }
         if (Intention.isRemembered(sent.action())) {
             folder.close(sent.action(), Optional.of(sent));
         } else {
             folder.remove(sent.action());
+        }
+    }
+
+    /** The payment is made whatever comes of this, so it does not throw. {@link SealedReferences#shareWith} does the same later. */
+    void forwardReference(Action action, Receipt receipt) {
+        try {
+            SealedReferences.forward(client, action, receipt, key -> signerFor(action.signer(), key));
+        } catch (CompletionException | UncheckedIOException _) {
+            // The payee's former key, and the payer's, still open it.
         }
     }
 
