@@ -3,17 +3,25 @@ package coop.tidewater.cli;
 import static coop.tidewater.cli.PortCaller.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Endpoint;
 import coop.tidewater.client.LedgerClient;
 import coop.tidewater.client.Member;
 import coop.tidewater.client.Patience;
+import coop.tidewater.client.SealedReferences;
+import coop.tidewater.client.Statement;
+import coop.tidewater.protocol.access.Mandate;
+import coop.tidewater.protocol.access.Motion;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Depart;
+import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.api.Request;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.UsedNumbers;
+import coop.tidewater.protocol.tree.Sorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +29,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,6 +43,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
@@ -58,6 +69,7 @@ class PortStoreTest {
     @BeforeAll
     static void start(@TempDir Path place) throws IOException {
         network = new SmallNetwork(place);
+        network.succeeds("pay steward 900 --as carol");
         client = network.wallet().clientOf(network.wallet().network(), Patience.STANDARD);
     }
 
@@ -238,9 +250,6 @@ class PortStoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "v5-what-is-left-at-the-port: a run that finds its next number used signs with the one after",
-            withExceptions = AssertionError.class)
     void aRunThatIsResumedFromASnapshotOfItsMemoryPaysNoKeyAgain() throws IOException, InterruptedException {
         try (Till till = open(folder)) {
             long number = numberOf(till.pay("first", body(1)));
@@ -251,6 +260,195 @@ class PortStoreTest {
             JsonNode repeat = till.caller.insist("/v1/operations", "second", body(2));
 
             assertThat(statusOf(repeat)).isNotEqualTo(200);
+        }
+    }
+
+    /** The first life's payment has a later number than the resumed run would give it, so nothing displaces that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOneWhoseNumberIsStillFreeAndTheNextRunFindsAGap(boolean namesRun) throws IOException, InterruptedException {
+        Optional<String> run;
+        try (Till till = open(folder)) {
+            run = namesRun ? Optional.of(till.run()) : Optional.empty();
+            JsonNode first = till.pay("first", body(1), run, "");
+            payWithTheNumber(numberOf(first) + 2, 2);
+
+            assertThat(till.pay("second", body(2), run, "").toString()).contains("409", "restarted");
+            assertThat(statusOf(till.outcomeOf("second"))).isEqualTo(409);
+            assertThat(till.pay("first", body(1), run, "")).isEqualTo(first);
+        }
+        try (Till till = open(folder)) {
+            assertThat(statusOf(till.pay("second", body(2), run, ""))).isEqualTo(409);
+            assertThat(statusOf(till.pay("new", body(3), Optional.of(till.run()), "")))
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void norDoesItCallSuchAKeyUnknown() throws IOException, InterruptedException {
+        try (Till till = open(folder)) {
+            payWithTheNumber(numberOf(till.pay("first", body(1))) + 1, 2);
+
+            assertThat(statusOf(till.caller.send(
+                            till.caller.to("/v1/operations/second").header("Port-Run", till.run()))))
+                    .isEqualTo(409);
+        }
+    }
+
+    /** As if the node that it asked had lagged. */
+    @Test
+    void norPayItIfItsFirstLifesPaymentShowsOnlyByTakingTheNumber() throws IOException, InterruptedException {
+        var isFirst = new AtomicBoolean(true);
+        try (var node = new FalseNode(asked -> {
+                    if (asked.request() instanceof Request.Submit submit
+                            && Action.of(submit.action().bytes()).credit().isPresent()
+                            && isFirst.getAndSet(false)) {
+                        payWithTheNumber(Action.of(submit.action().bytes()).number(), 2);
+                    }
+                    return network.ask(asked);
+                });
+                LedgerClient delayed = clientOf(node);
+                var till = new Till(delayed, folder, account, key, List.of())) {
+            assertThat(statusOf(till.pay("second", body(2), Optional.empty(), "?deadline=60")))
+                    .isEqualTo(409);
+            assertThat(statusOf(till.pay("second", body(2)))).isEqualTo(409);
+        }
+        try (Till till = open(folder)) {
+            assertThat(statusOf(till.pay("second", body(2)))).isEqualTo(409);
+        }
+    }
+
+    @Test
+    void a402ThatNamesItsRunLeavesATraceForSuchARunToo() throws IOException, InterruptedException {
+        var isStalled = new AtomicBoolean();
+        try (var node = new FalseNode(asked -> isStalled.get() && !(asked.request() instanceof Request.Submit)
+                        ? new byte[0]
+                        : network.ask(asked));
+                LedgerClient stalled = clientOf(node);
+                var till = new Till(stalled, folder, account, key, List.of())) {
+            long next = numberOf(till.pay("paid", body(1))) + 1;
+            isStalled.set(true);
+            assertThat(statusOf(till.pay("refused", body(1), Optional.of(till.run()), HURRIED)))
+                    .isEqualTo(402);
+            isStalled.set(false);
+
+            for (int tries = 0; tries < 600 && !isUsed(next); tries++) {
+                Thread.sleep(100);
+            }
+            assertThat(isUsed(next)).isTrue();
+        }
+    }
+
+    @Test
+    void aReferenceReachesAPayeeWhoRotatesWhileItIsOnItsWay() throws IOException, InterruptedException {
+        long payer = account;
+        SigningKey payersKey = key;
+        enrol();
+        long payee = account;
+        var isFirst = new AtomicBoolean(true);
+        try (var node = new FalseNode(asked -> {
+                    if (asked.request() instanceof Request.Submit submit
+                            && Action.of(submit.action().bytes()).credit().isPresent()
+                            && isFirst.getAndSet(false)) {
+                        changeTheKey("rotate");
+                    }
+                    return network.ask(asked);
+                });
+                LedgerClient delayed = clientOf(node);
+                var till = new Till(delayed, folder, payer, payersKey, List.of())) {
+            assertThat(statusOf(till.pay("late", transfer(payer, payee, 1, ", \"reference\": \"Tea\""))))
+                    .isEqualTo(200);
+
+            var shares = new Query.OfEntry<>(Sorts.SHARED_REFERENCES, payee, payer);
+            for (int tries = 0;
+                    tries < 600 && client.read(shares).join().value().isEmpty();
+                    tries++) {
+                Thread.sleep(100);
+            }
+        }
+        try (var node = new FalseNode(network::ask);
+                LedgerClient phone = clientOf(node)) {
+            phone.readAs(payee, key);
+            phone.haveSeen(client.read(new Query.OfAccount(payee)).join().position());
+            assertThat(Statement.unopened(phone, payee)
+                            .flatMap(line -> new SealedReferences(phone, payee).open(line).stream()))
+                    .extracting(Opening::text)
+                    .containsExactly("Tea");
+        }
+    }
+
+    private void payWithTheNumber(long number, long amount) {
+        var firstLife = new Member(client.verifier().network(), account, key, number, client.clock());
+        client.submit(firstLife.sign(new Operation.Transfer(BOB, amount))).join();
+    }
+
+    @Test
+    void theEarlierMirrorDoesNotCallAKeyUnpaidByWhichItsSuccessorHasEmptiedAnAccountThatIsNowClosed()
+            throws IOException, InterruptedException {
+        try (Till first = open(folder)) {
+            assertThat(statusOf(first.pay("first", body(1)))).isEqualTo(200);
+            long rest = client.read(new Query.OfAccount(account))
+                    .join()
+                    .value()
+                    .orElseThrow()
+                    .balance();
+            try (Till second = open(Till.putBack(first.snapshot(), folder.resolve("second")))) {
+                assertThat(statusOf(second.pay("rest", body(rest)))).isEqualTo(200);
+            }
+            var wish = new Operation.Vote(
+                    account, new Motion.Grant(new Mandate.Departure(key.publicKey(), OptionalInt.empty())));
+            for (Operation step : List.of(wish, new Depart(account, OptionalInt.empty()))) {
+                Action action = client.member(account, key).join().sign(step);
+                assertThat(client.submit(action).join().outcome().verdict()).isEqualTo(Verdict.DONE);
+            }
+
+            assertThat(first.pay("rest", body(rest)).toString()).contains("503", "another mirror");
+            assertThat(statusOf(first.outcomeOf("rest"))).isEqualTo(503);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "v5-what-is-left-at-the-port: it sees just what a till sees that is cut off, which is promised a 402",
+            withExceptions = AssertionError.class)
+    void norIfItReachesNoNodeAtAll() throws IOException, InterruptedException {
+        var isCutOff = new AtomicBoolean();
+        try (var node = new FalseNode(asked -> isCutOff.get() ? new byte[0] : network.ask(asked));
+                LedgerClient cutOff = clientOf(node);
+                var first = new Till(cutOff, folder, account, key, List.of())) {
+            first.pay("first", body(1));
+            isCutOff.set(true);
+            try (Till second = open(Till.putBack(first.snapshot(), folder.resolve("second")))) {
+                second.pay("second", body(1));
+            }
+
+            assertThat(statusOf(first.pay("second", body(1), Optional.empty(), HURRIED)))
+                    .isNotEqualTo(402);
+        }
+    }
+
+    @Test
+    void aGapOutlastsTheAccountsPlaceAmongThePayers() throws IOException, InterruptedException {
+        try (Till till = open(folder)) {
+            assertThat(statusOf(till.pay("paid", body(1)))).isEqualTo(200);
+        }
+        try (Till till = open(folder.resolve("lost"))) {
+            assertThat(till.gap()).isPresent();
+        }
+        enrol();
+
+        try (Till till = open(folder.resolve("lost"))) {
+            assertThat(statusOf(till.outcomeOf("paid"))).isEqualTo(409);
+            assertThat(statusOf(till.pay("new", body(1)))).isEqualTo(200);
+        }
+    }
+
+    /** It cannot know of any other. */
+    @Test
+    void aNewStoreSaysForWhichAccountsAKeyIsUnknown() throws IOException, InterruptedException {
+        try (Till till = open(folder)) {
+            assertThat(till.outcomeOf("paid").toString()).contains("404", "to pay from " + AccountName.of(account));
         }
     }
 

@@ -159,6 +159,9 @@ record Fencing(LedgerClient client, KeyedStore store, long account, SigningKey k
             if (earlier.state() == State.OPEN && earlier.number() != fence) {
                 lacksKeys |= stands(earlier) && (mayStillPay(earlier) || hasGoneFurther(earlier));
                 changed.add(earlier.in(State.CLOSED));
+            } else if (earlier.state() == State.OVERTAKEN) {
+                lacksKeys = true;
+                changed.add(earlier.in(State.CLOSED));
             }
         }
         Optional<Gap> gap = gapIf(lacksKeys, fence, Gap.Extent.ANY_KEY);
@@ -202,17 +205,44 @@ record Fencing(LedgerClient client, KeyedStore store, long account, SigningKey k
     }
 
     private boolean hasGoneFurther(KnownFence earlier) {
-        long from = Math.max(earlier.highest() + 1, NumberRange.firstAfter(earlier.number()));
-        long until = NumberRange.ceilingOf(earlier.number());
+        long fence = earlier.number();
+        return isAnyUsedFrom(Math.max(earlier.highest() + 1, NumberRange.firstAfter(fence)), fence, () -> {});
+    }
+
+    /** Whether the ledger has used one of those numbers that no key has taken yet. */
+    boolean isOvertaken(NumberRange numbers) {
+        long from;
+        do {
+            from = numbers.next();
+            if (!isAnyUsedFrom(from, numbers.fence(), numbers::giveUp)) {
+                return false;
+            }
+        } while (from != numbers.next());
+        return true;
+    }
+
+    /** The next run then finds a gap, whatever else this one stores. */
+    void fileAsOvertaken(long fence) throws IOException {
+        var overtaken = new KnownFence(fence, key.publicKey(), State.OVERTAKEN, 0);
+        store.add(account, new Records(List.of(overtaken), Optional.empty(), List.of()));
+    }
+
+    /** Up to that fence's ceiling. */
+    private boolean isAnyUsedFrom(long from, long fence, Runnable ifNoneButRetired) {
+        long until = NumberRange.ceilingOf(fence);
         var query = new Query.OfNumber(account, from);
         Answer answer = client.answer(query).join();
         if (answer.open(query).orElseThrow().use() != UsedNumbers.Use.RETIRED) {
             return query.firstUsedIn(answer).orElse(until) < until;
         }
-        return Statement.unopened(client, account)
+        boolean isUsed = Statement.unopened(client, account)
                 .map(StatementLine::number)
-                .takeWhile(number -> number != earlier.number())
+                .takeWhile(number -> number != fence)
                 .anyMatch(number -> number >= from && number < until);
+        if (!isUsed) {
+            ifNoneButRetired.run();
+        }
+        return isUsed;
     }
 
     Query<Long> lastFence() {

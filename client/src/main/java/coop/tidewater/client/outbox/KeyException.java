@@ -10,7 +10,9 @@ public final class KeyException extends RuntimeException {
         /** The key is new, and the outbox does not sign for that account. */
         NO_SIGNER,
         /** The store may have lost what became of the key. */
-        CANNOT_TELL
+        CANNOT_TELL,
+        /** The same for every key that the store lacks, until the next run: somebody else has used this one's numbers. */
+        OVERTAKEN
     }
 
     private final Reason reason;

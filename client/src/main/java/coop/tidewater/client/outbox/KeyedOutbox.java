@@ -10,8 +10,10 @@ import coop.tidewater.client.outbox.KeyedPayer.Checked;
 import coop.tidewater.client.outbox.KeyedStore.Filed;
 import coop.tidewater.client.outbox.KeyedStore.Gap;
 import coop.tidewater.protocol.action.Action;
+import coop.tidewater.protocol.action.Fence;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -20,9 +22,11 @@ import coop.tidewater.protocol.proof.Receipt;
 import coop.tidewater.protocol.roster.HistoryId;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -132,15 +136,38 @@ public final class KeyedOutbox implements AutoCloseable {
             if (earlier.isPresent()) {
                 return Optional.of(finish(key, earlier.get()));
             }
-            if (!isThis(run)) {
-                for (KeyedPayer payer : payers.values()) {
+            for (KeyedPayer payer : payers.values()) {
+                if (isThis(run)) {
+                    payer.requireNoOtherLife(payer.lookForAnotherLife());
+                } else {
                     Checked checked = payer.checked(Optional.empty());
                     requireUnused(key, Optional.empty(), run, checked);
-                    payer.requireNoLaterFence(checked);
+                    payer.requireNoRival(checked);
                 }
+            }
+            if (!isThis(run)) {
+                requireNoGapOfAFormerPayer(run);
             }
             return earlier;
         });
+    }
+
+    /** A lookup names no account, so its key may be of one that the outbox signs for no more. */
+    private void requireNoGapOfAFormerPayer(Optional<String> named) throws IOException {
+        Optional<KeyedStore.Run> run = named.isPresent() ? store.runNamed(named.get()) : Optional.empty();
+        for (Map.Entry<Long, Gap> each : store.gaps().entrySet()) {
+            Gap gap = each.getValue();
+            if (!payers.containsKey(each.getKey())
+                    && run.map(known -> known.number() < gap.foundBy().number())
+                            .orElse(gap.extent() != Gap.Extent.ACCEPTED)) {
+                throw cannotTell(Optional.of(gap));
+            }
+        }
+    }
+
+    /** Those that it signs for. A new store knows nothing of any other's keys. */
+    public Set<Long> accounts() {
+        return signers.keySet();
     }
 
     /** One call at a time works on a key. A repeat shares its result, and any other call comes after it. */
@@ -178,16 +205,15 @@ public final class KeyedOutbox implements AutoCloseable {
                 ? store.runNamed(run.get()).filter(checked::hasAllSince).isPresent()
                 : !checked.mayLack(key, terms);
         if (!isUnused) {
-            throw cannotTell(checked);
+            throw cannotTell(checked.gap());
         }
     }
 
-    private static KeyException cannotTell(Checked checked) {
+    private static KeyException cannotTell(Optional<Gap> found) {
         return new KeyException(
                 KeyException.Reason.CANNOT_TELL,
                 "the mirror's store may lack what became of that key"
-                        + checked.gap()
-                                .map(gap -> ", as run " + gap.foundBy().name() + " has found")
+                        + found.map(gap -> ", as run " + gap.foundBy().name() + " has found")
                                 .orElse(""));
     }
 
@@ -212,7 +238,13 @@ public final class KeyedOutbox implements AutoCloseable {
                 draft = UnsignedAction.inTime(client, asked.deadline, () -> {
                     Intention meant = asked.intent.apply(key);
                     var _ = payer.checked(Optional.empty());
-                    return outbox.draftAnew(meant, lines, opening::set);
+                    CompletableFuture<Void> look = payer.lookForAnotherLife();
+                    try {
+                        return outbox.draftAnew(meant, lines, opening::set);
+                    } finally {
+                        // It outweighs a refusal too, which may be of what the other life has paid.
+                        payer.requireNoOtherLife(look);
+                    }
                 });
             } catch (OutboxException e) {
                 if (!(e.reason() instanceof OutboxException.TooLate)) {
@@ -242,12 +274,16 @@ public final class KeyedOutbox implements AutoCloseable {
                     && !action.hasExpiredAt(client.clock().newestBlockMillis())) {
                 checked.numbers().giveUp(); // The account has retired them, or a rescue has come.
             }
+            if (fate instanceof Fate.Displaced(Action rival, Receipt _) && mayBeOfTheSameKey(rival, action)) {
+                payer.noteOvertaken(checked);
+            }
             if (hasLostItsNumber(fate)) {
-                payer.requireNoLaterFence(payer.checked(Optional.empty()));
+                payer.requireNoRival(payer.checked(Optional.empty()));
                 if (++displacements > MOST_DISPLACEMENTS) {
                     return unpaid(asked, payer, filed);
                 }
-            } else if (fate instanceof Fate.Applied) {
+            } else if (fate instanceof Fate.Applied(Receipt receipt)) {
+                forwardReference(action, receipt);
                 return noted(asked.key, filed);
             } else if (asked.deadline
                     .filter(end -> client.hasLapsedEarly(action, fate, end))
@@ -285,23 +321,42 @@ public final class KeyedOutbox implements AutoCloseable {
     /** It is stored before it is said, or a copy of the request that comes late would pay what its caller was told is unpaid. */
     private Filed unpaid(Request asked, KeyedPayer payer, Filed ended) throws IOException {
         if (asked.run.isPresent()) {
-            store.put(asked.key, ended, asked.signer, OptionalLong.empty()).await();
+            // No other run signs it, but this one would if it were resumed from a snapshot. It waits for no fence.
+            Optional<Checked> fenced = payer.checkedSoFar().filter(_ -> isThis(asked.run));
+            if (fenced.isEmpty() || !fileWithATrace(asked, payer, fenced.get(), ended)) {
+                store.put(asked.key, ended, asked.signer, OptionalLong.empty()).await();
+            }
             return ended;
         }
         // Any run could sign a key that names none, so the ledger is to show that this one has had it.
         while (true) {
             Checked checked = payer.checked(asked.deadline);
             if (ended.action().isPresent()) {
-                payer.requireNoLaterFence(checked);
+                payer.requireNoRival(checked);
             } else {
                 payer.glanceForALaterFence(checked);
             }
-            Optional<Numbered> taken = file(asked, checked, _ -> ended);
-            if (taken.isPresent()) {
-                payer.leaveATrace(taken.get().number, taken.get().history);
+            if (fileWithATrace(asked, payer, checked, ended)) {
                 return ended;
             }
         }
+    }
+
+    /** False if those numbers serve no more. */
+    private boolean fileWithATrace(Request asked, KeyedPayer payer, Checked checked, Filed ended) throws IOException {
+        Optional<Numbered> taken = file(asked, checked, _ -> ended);
+        taken.ifPresent(own -> payer.leaveATrace(own.number, own.history));
+        return taken.isPresent();
+    }
+
+    /** Whether it may be another life's payment for this key, or the trace of its 402, which a node that lags has hidden from the look. */
+    private static boolean mayBeOfTheSameKey(Action rival, Action own) {
+        return rival.key().equals(own.key())
+                && (rival.operation() instanceof Fence || termsOf(rival).equals(termsOf(own)));
+    }
+
+    private static Optional<List<Long>> termsOf(Action action) {
+        return action.credit().map(paid -> List.of(paid.payer(), paid.recipient(), paid.amount()));
     }
 
     /** Another device has taken it, or a fence with the same key is above it. */
@@ -321,7 +376,17 @@ public final class KeyedOutbox implements AutoCloseable {
         if (ending == null && (fate instanceof Fate.Lapsed || hasLostItsNumber(fate))) {
             requireNoOtherInPlaceOf(key, action);
         }
+        if (fate instanceof Fate.Applied(Receipt receipt)) {
+            forwardReference(action, receipt);
+        }
         return noted(key, filed.endedBy(Ending.of(action, fate)));
+    }
+
+    /** The caller does not wait for it. */
+    private void forwardReference(Action action, Receipt receipt) {
+        if (action.operation() instanceof SealedTransfer) {
+            Thread.startVirtualThread(() -> outbox.forwardReference(action, receipt));
+        }
     }
 
     /** An old copy of the store lacks the action that was signed in its place. */
@@ -331,9 +396,9 @@ public final class KeyedOutbox implements AutoCloseable {
             throw new IOException(noKeyFor(spent.signer()));
         }
         Checked checked = payer.checked(Optional.empty());
-        payer.requireNoLaterFence(checked);
+        payer.requireNoRival(checked);
         if (checked.mayLackASuccessorOf(key, spent)) {
-            throw cannotTell(checked);
+            throw cannotTell(checked.gap());
         }
     }
 

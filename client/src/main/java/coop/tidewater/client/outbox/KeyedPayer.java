@@ -10,6 +10,7 @@ import coop.tidewater.protocol.action.Operation;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.roster.HistoryId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,9 @@ final class KeyedPayer implements AutoCloseable {
     private @Nullable Trace wanted;
     private boolean isTracing;
     private boolean isClosed;
+    private volatile boolean isOvertaken;
+    private CompletableFuture<Void> lastLook = CompletableFuture.completedFuture(null);
+    private boolean hasLastLookBegun = true;
 
     /** @param onGap hears that keys get no answer from here on */
     KeyedPayer(Outbox outbox, Fencing fencing, Consumer<Gap> onGap) {
@@ -113,6 +117,7 @@ final class KeyedPayer implements AutoCloseable {
 
     Checked checked(Optional<Deadline> deadline) throws IOException {
         while (true) {
+            requireNotOvertaken();
             CompletableFuture<Checked> begun = beginCheck();
             Checked done;
             try {
@@ -135,13 +140,70 @@ final class KeyedPayer implements AutoCloseable {
         }
     }
 
-    /** Goes by a read, or fails. */
-    void requireNoLaterFence(Checked own) throws IOException {
-        note(own, client.readNewest(fencing.lastFence()).join());
-        requireNotSuperseded(own);
+    /** Empty while no fence is up. It does not wait. */
+    synchronized Optional<Checked> checkedSoFar() {
+        return Optional.ofNullable(check)
+                .filter(begun -> begun.state() == Future.State.SUCCESS)
+                .map(CompletableFuture::resultNow);
     }
 
-    /** The same for when the network may stand still. It goes by the nodes that answer at once. */
+    /**
+     * A run cannot tell by itself that it has been resumed from a snapshot of its memory, and so lacks keys. The ledger shows it, since the
+     * first life has used numbers that are still free here. So this begins a read of those, which all share who come before it begins.
+     */
+    synchronized CompletableFuture<Void> lookForAnotherLife() {
+        if (hasLastLookBegun) {
+            hasLastLookBegun = false;
+            lastLook = lastLook.exceptionally(_ -> null)
+                    .completeOnTimeout(null, GLANCE_MILLIS, TimeUnit.MILLISECONDS)
+                    .thenRunAsync(this::look, Thread::startVirtualThread);
+        }
+        return lastLook;
+    }
+
+    private void look() {
+        synchronized (this) {
+            hasLastLookBegun = true;
+        }
+        checkedSoFar()
+                .filter(own -> !isOvertaken && serves(own) && fencing.isOvertaken(own.numbers) && serves(own))
+                .ifPresent(this::noteOvertaken);
+    }
+
+    /** Waits for that look. */
+    void requireNoOtherLife(CompletableFuture<Void> look) throws IOException {
+        look.join();
+        requireNotOvertaken();
+    }
+
+    /** Nothing more is signed, and no unknown key gets an answer, until the next run. */
+    void noteOvertaken(Checked own) {
+        isOvertaken = true;
+        try {
+            fencing.fileAsOvertaken(own.numbers.fence());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void requireNotOvertaken() throws IOException {
+        if (isOvertaken) {
+            throw new KeyException(
+                    KeyException.Reason.OVERTAKEN,
+                    "the mirror must be restarted, since the ledger has actions of its run that it does not know,"
+                            + " as after its machine was rolled back");
+        }
+    }
+
+    /** Neither a later run nor another life of this one may have done what the store lacks. Goes by reads, or fails. */
+    void requireNoRival(Checked own) throws IOException {
+        CompletableFuture<Void> look = lookForAnotherLife();
+        note(own, client.readNewest(fencing.lastFence()).join());
+        requireNotSuperseded(own);
+        requireNoOtherLife(look);
+    }
+
+    /** For when the network may stand still. It goes by the nodes that answer at once. */
     void glanceForALaterFence(Checked own) throws IOException {
         CompletableFuture.allOf(client.nodes().stream()
                         .map(node -> node.read(fencing.lastFence(), client.position())

@@ -3,10 +3,13 @@ package coop.tidewater.client.outbox;
 import coop.tidewater.client.Ending;
 import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Opening;
+import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.PublicKey;
+import coop.tidewater.protocol.proof.Receipt;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -23,6 +26,22 @@ public interface KeyedStore {
      * @param ending empty until that is proved
      */
     record Filed(Hash request, Optional<Action> action, Optional<Opening> opening, Optional<Ending> ending) {
+        /** Whether what the key asked for has not been done, and never will be. A store that may lack another action of the key's files no ending. */
+        public boolean isNever() {
+            return ending.filter(
+                            end -> end.isNever(wasPaidByItsTreasury() ? Ending.Earlier.POSSIBLE : Ending.Earlier.NONE))
+                    .isPresent();
+        }
+
+        /** A treasury pays once on those terms, whoever asks. */
+        public boolean wasPaidByItsTreasury() {
+            return ending.orElse(null) instanceof Ending.Applied(Action refused, Receipt receipt)
+                    && receipt.outcome().verdict() == Verdict.ALREADY_PAID
+                    && refused.credit()
+                            .filter(credit -> credit.payer() != refused.signer())
+                            .isPresent();
+        }
+
         Filed endedBy(Ending end) {
             return new Filed(request, action, opening, Optional.of(end));
         }
@@ -38,6 +57,8 @@ public interface KeyedStore {
             SIGNED,
             /** It has applied, and a later copy of the store may have taken more of its numbers. */
             OPEN,
+            /** Somebody else has used its numbers, as a run's first life has if that is resumed from a snapshot of its memory. */
+            OVERTAKEN,
             /** Its run ended in order, or has been checked against the ledger. */
             CLOSED,
             /** Another store has signed it. */
@@ -97,6 +118,9 @@ public interface KeyedStore {
 
     /** The account's actions that have no ending. */
     List<Action> openActionsOf(long account) throws IOException;
+
+    /** Of every account that any run has paid from. */
+    Map<Long, Gap> gaps() throws IOException;
 
     Records recordsOf(long account) throws IOException;
 

@@ -69,6 +69,11 @@ public final class NumberRange {
         return fence;
     }
 
+    /** No key has taken this one, or any above it. */
+    synchronized long next() {
+        return next;
+    }
+
     /** A rescue may have undone its fence. */
     synchronized boolean servesIn(HistoryId present) {
         return history.equals(present) && next < ceilingOf(fence);

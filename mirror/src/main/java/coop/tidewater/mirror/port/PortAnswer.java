@@ -21,37 +21,35 @@ record PortAnswer(int status, ObjectNode json) {
     private static final String REPEAT = ". Repeat the request, with the same key";
 
     static PortAnswer of(KeyedStore.Filed filed) {
-        return switch (filed.ending().orElseThrow()) {
-            case Ending.Applied(Action action, Receipt receipt)
-            when wasPaidByItsTreasury(action, receipt) ->
-                error(
-                        409,
-                        "paid-before",
-                        "the treasury has made the very same payment. If you mean one more, give it another key and reference");
-            case Ending.Applied(Action action, Receipt receipt) -> of(action, receipt);
-            case Ending.Never why -> {
-                PortAnswer never = outcome(402, nameOf(why));
-                never.json.put("detail", "it was not applied and never will be. To try again, use a new key");
-                yield never;
-            }
+        if (filed.wasPaidByItsTreasury()) {
+            return error(
+                    409,
+                    "paid-before",
+                    "the treasury has made the very same payment. If you mean one more, give it another key and reference");
+        }
+        Ending ending = filed.ending().orElseThrow();
+        PortAnswer answer = filed.isNever()
+                ? outcome(402, ending instanceof Ending.Never why ? nameOf(why) : "refused")
+                : successOf(ending);
+        if (ending instanceof Ending.Applied(Action action, Receipt receipt)) {
+            return withProof(answer, action, receipt);
+        }
+        answer.json.put("detail", "it was not applied and never will be. To try again, use a new key");
+        return answer;
+    }
+
+    private static PortAnswer successOf(Ending ending) {
+        return switch (ending instanceof Ending.Applied applied
+                ? applied.receipt().outcome().verdict()
+                : null) {
+            case DONE -> outcome(200, "done");
+            case APPROVED -> outcome(202, "approved");
+            case null, default -> throw new IllegalStateException("it is neither made nor proved unpaid");
         };
     }
 
-    /** A treasury pays once on those terms, so a program must not take that refusal for an order that is unpaid. */
-    private static boolean wasPaidByItsTreasury(Action action, Receipt receipt) {
-        return receipt.outcome().verdict() == Verdict.ALREADY_PAID
-                && action.operation()
-                        .credit(action.signer())
-                        .filter(credit -> credit.payer() != action.signer())
-                        .isPresent();
-    }
-
-    private static PortAnswer of(Action action, Receipt receipt) {
+    private static PortAnswer withProof(PortAnswer answer, Action action, Receipt receipt) {
         Verdict verdict = receipt.outcome().verdict();
-        // No other action of a key's can apply: a store that cannot prove that gives no ending.
-        PortAnswer answer = new Ending.Applied(action, receipt).isNever(Ending.Earlier.NONE)
-                ? outcome(402, "refused")
-                : verdict == Verdict.APPROVED ? outcome(202, "approved") : outcome(200, "done");
         answer.json
                 .put("verdict", nameOf(verdict))
                 .put("detail", verdict.reason())
@@ -79,6 +77,7 @@ record PortAnswer(int status, ObjectNode json) {
         return switch (refused.reason()) {
             case TAKEN -> error(422, "key-taken", detail);
             case NO_SIGNER -> error(403, "no-key", detail);
+            case OVERTAKEN -> error(409, "cannot-tell", detail + ". See on the payer's statement whether it has paid");
             case CANNOT_TELL ->
                 error(
                         409,

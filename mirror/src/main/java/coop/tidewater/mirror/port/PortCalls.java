@@ -2,6 +2,7 @@ package coop.tidewater.mirror.port;
 
 import static coop.tidewater.mirror.port.PortOperation.require;
 
+import coop.tidewater.client.AccountName;
 import coop.tidewater.client.Deadline;
 import coop.tidewater.client.Ending;
 import coop.tidewater.client.LedgerClient;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Bad input is an {@link IllegalArgumentException}, which comes before anything is signed. Every other failure is an answer. */
@@ -110,7 +112,14 @@ final class PortCalls {
         checked(key);
         PortAnswer answer = answering(() -> outbox.outcomeOf(key, run)
                 .map(PortAnswer::of)
-                .orElseGet(() -> PortAnswer.error(404, "not-found", "no request with that key has been taken so far")));
+                .orElseGet(() -> PortAnswer.error(
+                        404,
+                        "not-found",
+                        outbox.accounts().stream()
+                                .sorted()
+                                .map(AccountName::of)
+                                .collect(Collectors.joining(
+                                        ", ", "no request with that key has been taken so far to pay from ", "")))));
         answer.json().put("key", key);
         return answer;
     }

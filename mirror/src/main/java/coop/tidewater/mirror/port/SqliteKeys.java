@@ -19,10 +19,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** It is a file apart from the mirror's tables, which can be made again from the ledger, as this cannot. */
@@ -131,6 +133,25 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
     }
 
     @Override
+    public Map<Long, Gap> gaps() throws IOException {
+        return sql.await(this::selectGaps);
+    }
+
+    private Map<Long, Gap> selectGaps() throws SQLException {
+        return sql
+                .select(
+                        "select account, run, name, fence, extent from gaps join runs on number = run",
+                        row -> Map.entry(
+                                row.getLong(1),
+                                new Gap(
+                                        new Run(row.getLong(2), row.getString(3)),
+                                        row.getLong(4),
+                                        Gap.Extent.valueOf(row.getString(5)))))
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    @Override
     public Records recordsOf(long account) throws IOException {
         return sql.await(() -> new Records(
                 sql.select(
@@ -141,16 +162,7 @@ final class SqliteKeys implements KeyedStore, AutoCloseable {
                                 KnownFence.State.valueOf(row.getString(3)),
                                 row.getLong(4)),
                         account),
-                sql
-                        .select(
-                                "select run, name, fence, extent from gaps join runs on number = run where account = ?",
-                                row -> new Gap(
-                                        new Run(row.getLong(1), row.getString(2)),
-                                        row.getLong(3),
-                                        Gap.Extent.valueOf(row.getString(4))),
-                                account)
-                        .stream()
-                        .findFirst(),
+                Optional.ofNullable(selectGaps().get(account)),
                 sql.select(
                         "select key, mark, payee, amount from older_payments where account = ?",
                         row -> new OlderPayment(
