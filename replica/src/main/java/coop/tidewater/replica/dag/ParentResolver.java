@@ -143,8 +143,7 @@ final class ParentResolver {
     private boolean awaitAbsent(BufferedEvent child, @Nullable EventRef[] held) {
         Event whole = child.event.wholeEvent();
         int looks = awaitsOnlyItsSelfParent(child, held) ? 1 : held.length;
-        boolean areOnTheirWay =
-                !child.isOutOfTurn && (looks < held.length || areManyUnheardOf(child, held));
+        boolean areOnTheirWay = !child.isOutOfTurn && (looks < held.length || areManyUnheardOf(child, held));
         counters.add(Mark.PARENTS_LOOKED_UP, 2L * looks);
         int seenTo = 0;
         // The self-parent, and then from a place of its own, so that every event has children that wait for it.

@@ -40,12 +40,16 @@ public final class Quorum {
     private final long[] admittedRounds;
 
     private final BitSet unheeded = new BitSet();
+    private final BitSet linkedCreators = new BitSet();
     private final BitSet voters = new BitSet();
 
     private long highestRound = -1;
 
     /** The highest that more creators have reached than can be lying. */
     private long newestRound = -1;
+
+    /** The last before that which was overdue. */
+    private long overdueRound = -1;
 
     private int countBeyondNewest;
     private long newestAgeMillis;
@@ -79,6 +83,7 @@ public final class Quorum {
         if (before <= newestRound && event.round() > newestRound && ++countBeyondNewest > roster.tolerated()) {
             long[] rounds = arrivedRounds.clone();
             Arrays.sort(rounds);
+            overdueRound = isOverdue() ? newestRound : overdueRound;
             newestRound = rounds[rounds.length - 1 - roster.tolerated()];
             countBeyondNewest = (int)
                     Arrays.stream(rounds).filter(round -> round > newestRound).count();
@@ -107,16 +112,22 @@ public final class Quorum {
             unheeded.set(creator, !isHeeded.test(creator));
         }
         count();
-        neededMillis = hasVoted && areOthersTooFew() ? NEEDED_MILLIS : Math.max(0, neededMillis - SWEEP_MILLIS);
+        // Seats join an epoch one by one.
+        boolean hasBeenNeeded = hasVoted && newestRound > FRESH_ROUNDS && areOthersTooFew();
+        neededMillis = hasBeenNeeded ? NEEDED_MILLIS : Math.max(0, neededMillis - SWEEP_MILLIS);
     }
 
     private void count() {
-        long[] rounds = highestRound >= newestRound - 1 ? admittedRounds : arrivedRounds;
-        long lately = Math.max(0, newestRound - TIMELY_ROUNDS);
+        boolean goesByItsGraph = highestRound >= newestRound - 1 || isBehindASlowLink();
+        long[] rounds = goesByItsGraph ? admittedRounds : arrivedRounds;
+        long topRound = goesByItsGraph ? Math.min(highestRound, newestRound) : newestRound;
+        long lately = Math.max(0, Math.max(topRound - TIMELY_ROUNDS, Math.min(topRound - 1, overdueRound)));
+        linkedCreators.clear();
         voters.clear();
         joinedOthers = 0;
         for (Peer peer : linked) {
             int creator = roster.creatorOf(peer.id);
+            linkedCreators.set(creator);
             if (rounds[creator] >= lately && !unheeded.get(creator)) {
                 voters.set(creator);
                 joinedOthers += rounds[creator] >= newestRound ? 1 : 0;
@@ -132,6 +143,11 @@ public final class Quorum {
         return creator >= 0 && voters.get(creator);
     }
 
+    /** Whether the creator has lost its link, or has made nothing since a round waited in vain for it. */
+    public boolean isGone(int creator) {
+        return creator != self && (!linkedCreators.get(creator) || arrivedRounds[creator] < overdueRound);
+    }
+
     /** With this node, if it is one. */
     public int voters() {
         return voters.cardinality();
@@ -139,8 +155,16 @@ public final class Quorum {
 
     /** Whether this node is not sent events, or has fallen behind on a link that lets too few through to count voters by. */
     private boolean isDeaf() {
-        return newestRound < Math.max(0, certifiedRound)
-                || (highestRound < certifiedRound && link.isLagging() && !link.isOnlyShortOfProcessor());
+        return newestRound < Math.max(0, certifiedRound) || (highestRound < certifiedRound && isBehindASlowLink());
+    }
+
+    /** Some of its connections are then always waiting for a lost packet, and so their events come rounds apart. */
+    private boolean isBehindASlowLink() {
+        return link.isLagging() && !link.isOnlyShortOfProcessor();
+    }
+
+    private boolean isOverdue() {
+        return newestAgeMillis > (isBehindASlowLink() ? LATE_MILLIS : OVERDUE_MILLIS);
     }
 
     /** A slow round is no call for a node that is starting: it would take seconds to help, and its pulls would slow the voters. */
@@ -148,7 +172,7 @@ public final class Quorum {
         if (newestAgeMillis >= (hasVoted ? STUCK_MILLIS : STALL_MILLIS)) {
             return 0;
         }
-        return hasVoted && newestAgeMillis > OVERDUE_MILLIS ? joinedOthers : voters() - (votes() ? 1 : 0);
+        return hasVoted && isOverdue() ? joinedOthers : voters() - (votes() ? 1 : 0);
     }
 
     private boolean votes() {

@@ -36,7 +36,7 @@ class PacerTest {
             node.roster,
             pace,
             graph,
-            new Tips(node.roster, pace, 0, graph, node.reputation, node),
+            new Tips(node.roster, pace, 0, graph, node.peers, node),
             new DoubleSignGuard(node.roster.supermajority(), true, null, 0),
             new Slowdown(pace.eventMillis(), graph::decidedRound),
             tempo,

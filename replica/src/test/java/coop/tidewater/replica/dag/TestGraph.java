@@ -58,7 +58,7 @@ final class TestGraph implements EventBuffer.Listener {
         roster = host.roster;
         Committee committee = Committee.first(Hash.ZERO, roster);
         graph = new Hashgraph(seats, rules);
-        tips = new Tips(roster, pace, 0, graph, host.reputation, host);
+        tips = new Tips(roster, pace, 0, graph, host.peers, host);
         durability = new Durability(host.effects);
         availability = new Availability(roster, pace, 0, graph, tips, durability, host, host.counters);
         buffer = new EventBuffer(

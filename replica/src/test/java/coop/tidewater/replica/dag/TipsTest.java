@@ -1,6 +1,7 @@
 package coop.tidewater.replica.dag;
 
 import static coop.tidewater.replica.Tuning.OVERDUE_MILLIS;
+import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coop.tidewater.hashgraph.Rules;
@@ -64,6 +65,39 @@ class TipsTest {
         larger.host.pass(OVERDUE_MILLIS + 1);
 
         assertThat(larger.tips.mayChoose(4)).isTrue();
+    }
+
+    @Test
+    void norDoesAnyOnceTheirLinksAreDown() {
+        TestGraph larger = twoOfSevenDead();
+        assertThat(larger.tips.mayChoose(4)).isFalse();
+
+        IntStream.of(5, 6).forEach(larger.host.peers::disconnected);
+        larger.peersHaveCertified(-1);
+        larger.host.pass(1);
+
+        assertThat(larger.tips.mayChoose(4)).isTrue();
+    }
+
+    @Test
+    void orOnceOneRoundHasWaitedForThemInVain() {
+        TestGraph larger = twoOfSevenDead();
+        for (int millis = 0; millis <= OVERDUE_MILLIS; millis += SWEEP_MILLIS) {
+            larger.peersHaveCertified(-1);
+        }
+
+        larger.growTo(2);
+        larger.host.pass(1);
+
+        assertThat(larger.tips.mayChoose(4)).isTrue();
+    }
+
+    private static TestGraph twoOfSevenDead() {
+        var larger = new TestGraph(7);
+        IntStream.range(0, 7).forEach(creator -> larger.add(larger.make(creator, 0)));
+        larger.growTo(1);
+        larger.host.reputation.report(4, Offence.SKIPPED_PUSH);
+        return larger;
     }
 
     @Test

@@ -97,6 +97,19 @@ class QuorumTest {
     }
 
     @Test
+    void behindASlowLinkEventsThatComeRoundsApartAreNoSignOfNeed() {
+        node.pass(STALL_MILLIS);
+        roundsBy(0, SEATS, 5);
+
+        IntStream.range(1, SEATS / 2).forEach(creator -> quorum.arrived(eventOf(creator, round + 5)));
+        sweepFor(LATE_MILLIS);
+        assertThat(quorum.isNeeded()).isFalse();
+
+        sweepFor(SWEEP_MILLIS);
+        assertThat(quorum.isNeeded()).isTrue();
+    }
+
+    @Test
     void aGraphThatIsBehindGoesByWhatArrives() {
         reading = quorum::arrived;
         roundsBy(1, SEATS, 5);

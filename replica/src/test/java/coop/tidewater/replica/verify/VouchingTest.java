@@ -37,7 +37,7 @@ class VouchingTest {
     private final TestNode node = new TestNode(4);
     private final Pace pace = Pace.standard(4).withSharedChecking();
     private final Hashgraph graph = new Hashgraph(4, Rules.standard(4));
-    private final Tips tips = new Tips(node.roster, pace, 0, graph, node.reputation, node);
+    private final Tips tips = new Tips(node.roster, pace, 0, graph, node.peers, node);
     private final Certifier certifier = new Certifier(
             TestNode.ALL_SIGNATURES_HOLD,
             new Durability(node.effects),
