@@ -196,6 +196,12 @@ public abstract sealed class LedgerReader implements Donor, Restorable permits L
                                         found.coop(), coop.budget().weight())));
     }
 
+    /** Whether reading that account may wait for the disk. */
+    public boolean hasMoreRoles(long account) {
+        LoadedState held = holder.loaded();
+        return held != null && held.state().accountRecords().hasMoreRoles(account);
+    }
+
     /** As certified, and with no proof. */
     public Optional<Account> account(long number) {
         LoadedState held = holder.loaded();

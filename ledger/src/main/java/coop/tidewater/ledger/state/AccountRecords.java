@@ -44,6 +44,13 @@ public final class AccountRecords {
                 .map(record -> PublicKey.decode(new Decoder(record)));
     }
 
+    /** Whether the account exists, and some of its roles are in its tree. */
+    public boolean hasMoreRoles(long account) {
+        return state.reading(() -> accounts.certifiedBytes(state.certifiedPlaceOf(account)))
+                .filter(record -> Account.hasMoreRoles(new Decoder(record)))
+                .isPresent();
+    }
+
     /** For the writer, while no block is uncertified. */
     public Run accountsWhileIdle(long first, long end) {
         return accounts.sealed(

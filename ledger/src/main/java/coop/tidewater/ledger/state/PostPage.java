@@ -96,8 +96,7 @@ public final class PostPage {
     }
 
     public static PostPage decode(Decoder in) {
-        return new PostPage(
-                in.list(POSTS, post -> post.bytes(MAX_POST_BYTES)), in.list(POSTS / GROUP_POSTS, Hash::decode));
+        return new PostPage(in.listOfBytes(POSTS, MAX_POST_BYTES), in.list(POSTS / GROUP_POSTS, Hash::decode));
     }
 
     public void encode(Encoder out) {

@@ -108,6 +108,7 @@ final class Prover {
                                 .filter(_ -> Version1Run.areIn(state.certifiedSummary()))
                                 .map(_ -> begun(proveRun(run.payer(), run.name()))))
                         .orElseGet(() -> beginTree(run));
+            case Query.OfAccount account -> beginAccount(account);
             case Query.InTree<?> inTree -> beginTree(inTree);
             case Query.OfPost(long post) -> beginPost(List::of, () -> post);
             case Query.OfPostRecord(long post) -> beginPost(List::of, () -> post);
@@ -117,6 +118,16 @@ final class Prover {
                         () -> page < state.certifiedPostCount() / Post.PER_PAGE ? page * Post.PER_PAGE : Post.NONE);
             case Query.OfNewestPost(long space) -> beginPost(() -> spaces.prove(space), () -> newestPostOf(space));
         };
+    }
+
+    /** The commonest read. Nearly every record has all of its roles, and then need not be decoded. */
+    private Begun beginAccount(Query.OfAccount query) {
+        Begun alone = state.reading(() -> begun(accounts.prove(state.certifiedPlaceOf(query.account()))));
+        List<StateProof.Leaf> found = alone.proof.leaves();
+        return !found.isEmpty()
+                        && Account.hasMoreRoles(new Decoder(found.getFirst().record()))
+                ? beginTree(query)
+                : alone;
     }
 
     private Begun beginTree(Query.InTree<?> query) {

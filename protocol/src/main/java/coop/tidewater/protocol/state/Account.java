@@ -163,18 +163,24 @@ public record Account(
 
     /** Of an encoded account. It reads no more than it must. */
     public static boolean hasTree(Decoder in) {
+        return (flagsOf(in) & HAS_TREE) != 0;
+    }
+
+    /** Likewise, whether some of its roles are in its tree. */
+    public static boolean hasMoreRoles(Decoder in) {
+        return (flagsOf(in) & HAS_MORE_ROLES) != 0;
+    }
+
+    private static int flagsOf(Decoder in) {
         in.skip(PublicKey.BYTES);
         in.varint();
         Salt.decode(in);
-        return (in.varint(ALL_FLAGS) & HAS_TREE) != 0;
+        return in.varint(ALL_FLAGS);
     }
 
     /** Whether an encoded account has one key, no invitation, and no flag but that of its tree. It reads no more than it must. */
     public static boolean isPlain(Decoder in) {
-        in.skip(PublicKey.BYTES);
-        in.varint();
-        Salt.decode(in);
-        if ((in.varint(ALL_FLAGS) & ~HAS_TREE) != 0) {
+        if ((flagsOf(in) & ~HAS_TREE) != 0) {
             return false;
         }
         in.varint();

@@ -3,6 +3,7 @@ package coop.tidewater.protocol.wire;
 import static coop.tidewater.protocol.wire.MalformedException.require;
 
 import java.nio.charset.StandardCharsets;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -158,6 +159,26 @@ public final class Decoder {
             starts[i] = (char) (position - first);
         }
         return new PackedList<>(Arrays.copyOfRange(input, first, position), starts, decode);
+    }
+
+    /** For a list of which few elements are wanted. Each is copied from the input whenever it is asked for. */
+    public List<byte[]> listOfBytes(int maxCount, int maxBytes) {
+        var starts = new int[varint(Math.min(maxCount, remaining()))];
+        for (int i = 0; i < starts.length; i++) {
+            starts[i] = position;
+            skip(varint(maxBytes));
+        }
+        return new AbstractList<>() {
+            @Override
+            public byte[] get(int index) {
+                return new Decoder(input, starts[index], end - starts[index]).bytes(maxBytes);
+            }
+
+            @Override
+            public int size() {
+                return starts.length;
+            }
+        };
     }
 
     /** How many elements its lists have made objects of, so far. */

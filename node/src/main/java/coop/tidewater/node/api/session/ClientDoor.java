@@ -270,9 +270,6 @@ public final class ClientDoor {
 
     /** An account is in memory, but for the roles of a member of many spaces. */
     boolean readsATree(Request request) {
-        return request instanceof Request.Read(Query.OfAccount(long account), long _)
-                && ledger.account(account)
-                        .filter(found -> found.roles().hasMore())
-                        .isPresent();
+        return request instanceof Request.Read(Query.OfAccount(long account), long _) && ledger.hasMoreRoles(account);
     }
 }
