@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class HotArray<T extends StateRecord> implements Records.Array<T> {
     private static final int LONG_RECORD_BYTES = 512;
     private static final int MAX_DECODED_LONG_RECORDS = 2048;
-    private static final int MIN_CHANGES_TO_SHARE_OUT = 1024;
+    private static final int MIN_CHANGES_TO_SHARE_OUT = 128;
     private static final int MAX_EXPECTED_CHANGES = 1 << 15;
     private static final int SELECTED_AT_ONCE = 128;
     private static final int MAX_SCRATCH_BYTES = 8 << 20;
