@@ -10,7 +10,7 @@ public final class DoorLoop {
     final FairScheduler turns;
     final CopyLog copies;
     final SplittableRandom dice;
-    long requests;
+    final IoPace pace = new IoPace();
 
     DoorLoop(IoThread thread, long copyLogBytes, long seed) {
         this.thread = thread;
@@ -23,10 +23,7 @@ public final class DoorLoop {
         return thread;
     }
 
-    /** How many requests it has read since the last call. */
-    public long takeRequestCount() {
-        long count = requests;
-        requests = 0;
-        return count;
+    public IoPace pace() {
+        return pace;
     }
 }
