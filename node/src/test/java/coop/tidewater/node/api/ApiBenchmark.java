@@ -36,8 +36,7 @@ import java.util.stream.Stream;
  * accounts, and a block every 80 ms of which this node has brought a tenth. A third of the reads are of spaces' newest posts. There is no gossip
  * and no disk.
  *
- * <p>Arguments: requests of each kind a second, connections, and the client's linger in milliseconds. With {@code -Dseats=300} the node gathers
- * requests as it does in a network of that size.
+ * <p>Arguments: requests of each kind a second, connections, and the client's linger in milliseconds.
  */
 final class ApiBenchmark {
     private static final int ACCOUNTS = 2_000_000;
@@ -58,7 +57,6 @@ final class ApiBenchmark {
         try (var node = new ScriptedNode(ACCOUNTS);
                 var transport = new Transport(4, linger);
                 var orderer = Executors.newSingleThreadScheduledExecutor()) {
-            node.peers = Integer.getInteger("seats", 4) - 1;
             var verifier = new Verifier(node.network);
             List<NodeClient> clients = Stream.generate(() -> transport.connect(node.api.address(), verifier))
                     .limit(Long.parseLong(arguments[1]))

@@ -98,7 +98,6 @@ final class ScriptedNode implements Host, AutoCloseable {
     final BlockingQueue<Item> settled = new LinkedBlockingQueue<>();
     volatile AdmissionPolicy admission = AdmissionPolicy.OPEN;
     volatile NodeStatus.Phase phase = NodeStatus.Phase.SERVING;
-    volatile int peers = 3;
     volatile boolean full;
     volatile Optional<SealedHistory> sealed = Optional.empty();
     volatile List<Integer> peersAhead = List.of();
@@ -346,7 +345,7 @@ final class ScriptedNode implements Host, AutoCloseable {
 
     @Override
     public NodeStatus status() {
-        return new NodeStatus(0, phase, "", peers, peers + 1, 0, 0);
+        return new NodeStatus(0, phase, "", 3, 4, 0, 0);
     }
 
     @Override

@@ -3,7 +3,6 @@ package coop.tidewater.node.api.http;
 import coop.tidewater.node.api.request.DoorClock;
 import coop.tidewater.node.api.session.ClientDoor;
 import coop.tidewater.node.api.session.DoorLoop;
-import coop.tidewater.node.api.session.IoPace;
 import coop.tidewater.node.net.Gathering;
 import coop.tidewater.node.runtime.Priority;
 import io.netty.channel.Channel;
@@ -32,6 +31,15 @@ import java.util.stream.StreamSupport;
 public final class IoLoops implements AutoCloseable {
     private static final int MOST_THREADS = 4;
 
+    /** A client that waits for each answer before it asks again gets one in each period. */
+    private static final Duration CALM_PERIOD = Duration.ofMillis(2);
+
+    /** More requests then share each wake, each packet and each batch of signatures. */
+    private static final Duration BUSY_PERIOD = Duration.ofMillis(5);
+
+    /** Twice what one such client can ask. */
+    private static final int BUSY_REQUESTS_PER_SECOND = 1_000;
+
     /** Nothing counts a connection until its thread has come to it, so a thread that is this far behind is dealt none. */
     private static final int MOST_TASKS_BEHIND = 256;
 
@@ -57,7 +65,7 @@ public final class IoLoops implements AutoCloseable {
     }
 
     private SelectStrategy newGathering() {
-        gatherings.add(new Gathering(IoPace.CALM_PERIOD));
+        gatherings.add(new Gathering(CALM_PERIOD));
         return gatherings.getLast();
     }
 
@@ -92,11 +100,14 @@ public final class IoLoops implements AutoCloseable {
     }
 
     /** Once in each {@link ClientDoor#REVIEW_INTERVAL}. */
-    public void review(int seats) {
+    public void review() {
+        long busyRequests = BUSY_REQUESTS_PER_SECOND * ClientDoor.REVIEW_INTERVAL.toMillis() / 1_000;
         for (int index = 0; index < served.size(); index++) {
             DoorLoop loop = served.get(index);
             Gathering gathering = gatherings.get(index);
-            loop.thread().post(() -> gathering.setPeriod(loop.pace().nextPeriod(seats)));
+            loop.thread()
+                    .post(() ->
+                            gathering.setPeriod(loop.takeRequestCount() > busyRequests ? BUSY_PERIOD : CALM_PERIOD));
         }
     }
 

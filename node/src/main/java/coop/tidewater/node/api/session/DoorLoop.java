@@ -10,7 +10,7 @@ public final class DoorLoop {
     final FairScheduler turns;
     final CopyLog copies;
     final SplittableRandom dice;
-    final IoPace pace = new IoPace();
+    long requests;
 
     DoorLoop(IoThread thread, long copyLogBytes, long seed) {
         this.thread = thread;
@@ -23,7 +23,10 @@ public final class DoorLoop {
         return thread;
     }
 
-    public IoPace pace() {
-        return pace;
+    /** How many requests it has read since the last call. */
+    public long takeRequestCount() {
+        long count = requests;
+        requests = 0;
+        return count;
     }
 }

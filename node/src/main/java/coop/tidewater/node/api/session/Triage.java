@@ -78,7 +78,7 @@ final class Triage {
 
     Ticket classify(Asker caller, Visitor visitor, Request.Tagged tagged, long arrivalNanos) {
         requestsInARow++;
-        loop.pace.noteRequest(this);
+        loop.requests++;
         Request request = tagged.request();
         Terms terms = Terms.of(request);
         long fingerprint = fingerprintOf(request);
