@@ -9,3 +9,11 @@ either freeze, the second has no proved cause, and those runs' probes were not k
 2. Has the work on memory and on the crawl changed either freeze?
 
 The slowest of 201 machines decides both, so fewer cannot answer. The layout is that of the last runs. There is one run of `crashes.json`, without its quiet end and its final check.
+
+## The second table
+
+**The questions,** written before the run. The hosts of the first run were kind, and nothing froze. So now fifteen machines also run a program that takes all their cores in slices of 9 to 27 ms, until a thread gets 0.53 to 0.38 of a core,
+as in the worst tenth of version 4's runs.
+
+1. Does that bring the freezes back, with the old code?
+2. What is left of them with the first changes, which have run only in the simulator and as single nodes?
