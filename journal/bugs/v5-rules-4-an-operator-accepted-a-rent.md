@@ -10,3 +10,7 @@
 The rent stays owed, and is paid by hand. Letting operators keep mandates was not chosen, since nothing holds a mandate when a vote replaces an operator's key.
 
 **Tests.** `MendsTest.anOperatorAcceptsNoRent`, and the one after it.
+
+**Run again** at `334dfbe71` on real processes, the case passed: the acceptance is refused. An earlier try had stopped in its set-up, which took "2026-01" for an account. That is no regression of the command.
+The script takes the first thing like an account's number from the output and the errors of `roster card` together. When the newest answer is old, the command first notes its date among the errors,
+and that network is founded on 1 January 2026. With a clock set ahead, 76a84ced6 and this version wrote the same note and the same result. The failed try itself was not repeated.

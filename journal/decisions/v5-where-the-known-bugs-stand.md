@@ -31,7 +31,7 @@ Once the host was quiet, these cases were run again at `b79e9237e`, on real proc
 | Result | Ids |
 |---|---|
 | The bug is gone | limits-1, 2 and 3, liars-2, 3 and 4, halts-3, rules-2, 3 and 5, user-1, record-1, 3 and 4, clients-6, operate-4, and the archive's failing bucket |
-| Its script could not be tried, and needs a look | rules-4 |
+| Its script could not be tried then, and [passed later](../bugs/v5-rules-4-an-operator-accepted-a-rent.md) | rules-4 |
 
 Version 4 was not run beside them. liars-3 sometimes passes unmended, and needs four more runs. liars-4 had failed twice on the starved host, and was near its threshold on fast machines, so it still counts as open.
 
@@ -44,8 +44,9 @@ The ration, the budget of memory, the rents and the outboxes were only read by a
 |---|---|
 | In part: n-3, n-64, n-65, n-66, n-102, user-2, 3, 7, limits-1 in a rescue, a port that is resumed from a snapshot of its memory | Yes |
 | n-4, 6, 8, 9, 10, 12, 13, 18, 19, 20, 23, 24, 25, 26, 39, 40, 47, 48, 54, 61, 62, 75, 76, 78, 79, 80, 82, 83, 85, 89, 90, 91, 93, 95 to 98, 108, 109, operate-1, operate-2 | Yes |
-| In part: liars-4; clients-7; n-5 for a held rent; n-101's section titles; user-4 in the page | **None** |
-| page-1 to 16, which need a browser. user-5, where only the guide's sentence was changed | **None** |
+| In part: liars-4; clients-7; n-5 for a held rent; n-101's section titles | **None** |
+| In part: page-7, 11 and 12. The rest of page-1 to 16 and user-4 in the page were mended later, each with a test in a browser | Yes |
+| user-5, where only the guide's sentence was changed | **None** |
 | n-21, n-22 and blackout-1, which need 300 nodes | **None** |
 | All other rows, which nobody has worked on. [An earlier list](920-a-verdict-for-every-known-bug.md) has many of them, and still calls some mended ones open | **None** |
 
