@@ -7,7 +7,6 @@ import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.protocol.roster.Roster;
-import coop.tidewater.replica.peers.Peer;
 import coop.tidewater.replica.wire.CompactEvent;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -58,7 +57,7 @@ final class Beat {
      * The time that an event states is by its creator's clock, which may be wrong. But its quickest events took about half a round
      * trip, and what this one took beyond those it has spent in queues, most likely this node's own. Returns that delay.
      */
-    long arrived(CompactEvent event, Peer maker, long nowMillis) {
+    long arrived(CompactEvent event, long roundTripMillis, long nowMillis) {
         int creator = event.ref().creator();
         long offsetMillis = nowMillis - Math.min(event.signed().header().timeMillis(), Long.MAX_VALUE / 4);
         long queuedMillis = offsetMillis - offsetsMillis[creator];
@@ -67,9 +66,7 @@ final class Beat {
                 ? 0
                 : queuedMillis - Math.ceilDiv(queuedMillis * LOOK_MILLIS, LATE_MILLIS);
         offsetsMillis[creator] = offsetMillis - queuedMillis;
-        long madeMillis = nowMillis - queuedMillis - Math.min(maker.roundTripMillis() / 2, SWEEP_MILLIS);
-        eventMade(creator, event.ref().round(), madeMillis);
-        maker.madeAnEvent(madeMillis - startOf(event.ref().round()).orElse(madeMillis));
+        eventMade(creator, event.ref().round(), nowMillis - queuedMillis - Math.min(roundTripMillis / 2, SWEEP_MILLIS));
         return queuedMillis;
     }
 

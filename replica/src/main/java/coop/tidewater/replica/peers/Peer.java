@@ -1,7 +1,6 @@
 package coop.tidewater.replica.peers;
 
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
-import static coop.tidewater.replica.Tuning.OVERDUE_MILLIS;
 import static coop.tidewater.replica.Tuning.SAVED_SECONDS;
 import static coop.tidewater.replica.Tuning.SMOOTHING;
 import static coop.tidewater.replica.Tuning.STATUSES_PER_SECOND;
@@ -69,9 +68,6 @@ public final class Peer {
     /** Whether that was on its present link. */
     boolean hasPushed;
 
-    /** How long after most others it has lately made its events. */
-    private long behindMillis;
-
     Peer(int id) {
         this.id = id;
     }
@@ -128,15 +124,6 @@ public final class Peer {
     public void pushed(long nowMillis) {
         pushedMillis = nowMillis;
         hasPushed = true;
-    }
-
-    public void madeAnEvent(long afterMostMillis) {
-        behindMillis += (Math.clamp(afterMostMillis, 0, OVERDUE_MILLIS) - behindMillis) / SMOOTHING;
-    }
-
-    /** How long after an event has left it can step on it, if it is the last to step. */
-    public long reachMillis() {
-        return roundTripMillis / 2 + behindMillis;
     }
 
     public boolean hasPushed() {

@@ -137,7 +137,7 @@ class PacerTest {
                 madeMillis,
                 Payload.EMPTY,
                 _ -> Signature.of(new byte[Signature.BYTES]));
-        pacer.arrived(CompactEvent.bare(event), node.peers.get(slot.creator()));
+        pacer.arrived(CompactEvent.bare(event), 0);
         graph.add(event);
         node.peers.quorum().admitted(event.ref());
         pacer.admitted(event.ref());
