@@ -32,7 +32,7 @@ final class Starvation {
         hasServed |= isCurrent;
         long ownHeight = certifier.certified().height();
         long peersHeight = peers.honestHeight();
-        boolean isFollowed = peersHeight >= 0 && !certifier.isSuspended() && !peers.haveMovedOn();
+        boolean isFollowed = peersHeight >= 0 && !peers.haveMovedOn();
         return new VotingOnly.Signs(
                 hasServed && epoch.isWitness() && certifier.mayCountersign() && haveOthersLedgersToSpare(),
                 epoch.isLate(),

@@ -209,7 +209,7 @@ public record Metrics(PrometheusRegistry registry) {
         progress(
                 loop,
                 "commons_voting_only",
-                "0, or while it is short of processor: 1 if it still executes, 2 if it follows blocks, 3 if its ledger rests",
+                "0, or while it is short of processor: 1 if it still executes, 2 if it follows blocks, 3 if its ledger rests, 4 if that catches up",
                 now -> now.mode().ordinal());
         progress(loop, "commons_peers", "Peers with a link", Progress::peersConnected);
         progress(loop, "commons_events_held", "Events in the graph", Progress::eventsHeld);

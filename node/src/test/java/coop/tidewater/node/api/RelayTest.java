@@ -33,6 +33,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +55,7 @@ class RelayTest implements Host, Asker {
             new Request.Read(PAYEE, receipts.block().header().position());
 
     private long leastHeight;
+    private boolean isVotingOnly;
 
     RelayTest() throws IOException {}
 
@@ -67,6 +69,18 @@ class RelayTest implements Host, Asker {
         assertThat(exchange(submit, receiptOf(payment))).isInstanceOf(Response.Receipted.class);
         assertThat(exchange(read, new Response.Value(current.ledger.read(PAYEE))))
                 .isInstanceOf(Response.Value.class);
+    }
+
+    /** The rest are refused by the node's phase. */
+    @Test
+    void aNodeThatIsVotingOnlyRelaysATrickle() {
+        relay = new Relay(current.ledger, this, ApiBudget.of(25_000_000, () -> 0, () -> false));
+        isVotingOnly = true;
+        List<Ticket> crowd = Stream.generate(() -> new Ticket(this, Visitor.TRUSTED, 0, submit, 0))
+                .limit(300)
+                .toList();
+
+        assertThat(relay.take(crowd, _ -> true)).hasSizeBetween(150, 299);
     }
 
     /** As at a start, and while a snapshot is installed. */
@@ -159,6 +173,11 @@ class RelayTest implements Host, Asker {
         new Frame.Reply(asked.removeLast().tag(), peersAnswer).encode(out);
         relay.receive(PEER, new Decoder(out.toBytes()));
         return answers.removeLast();
+    }
+
+    @Override
+    public boolean isVotingOnly() {
+        return isVotingOnly;
     }
 
     @Override

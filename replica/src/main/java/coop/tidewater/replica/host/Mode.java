@@ -4,12 +4,14 @@ package coop.tidewater.replica.host;
 public enum Mode {
     /** Everything. In all other modes it is voting only: it has no clients, carries no actions, and leaves its peers to others. */
     FULL,
-    /** It executes all the same, since a block has lacked a majority. */
+    /** It executes all the same, since a block has lacked a majority, or soon might. */
     EXECUTING,
-    /** Its ledger replays what others have certified, so it checks no action. */
+    /** Its ledger replays what others have certified, a few blocks at a time, so it checks no action. */
     FOLLOWING,
     /** Its ledger stands still, since even so its events are late. */
-    RESTING;
+    RESTING,
+    /** It has long had time to spare, or cannot go on without its ledger. That catches up at full speed, or by a snapshot. */
+    CATCHING_UP;
 
     public boolean isVotingOnly() {
         return this != FULL;

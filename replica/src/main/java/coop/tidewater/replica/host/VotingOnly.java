@@ -62,6 +62,7 @@ public final class VotingOnly {
     private long lastStrainMillis = LONG_AGO;
     private long pressedMillis = LONG_AGO;
     private long lackedMajorityMillis = LONG_AGO;
+    private long begunMillis = LONG_AGO;
     private long returnedMillis = LONG_AGO;
 
     public Mode mode() {
@@ -121,18 +122,24 @@ public final class VotingOnly {
         boolean hasJustReturned = sweptMillis - returnedMillis < LONGEST_CALM_MILLIS;
         wantedCalmMillis = hasJustReturned ? Math.min(4 * wantedCalmMillis, LONGEST_CALM_MILLIS) : STUCK_MILLIS;
         calmMillis = 0;
+        begunMillis = sweptMillis;
         mode = modeOfTheLedger(signs);
     }
 
     private Mode modeOfTheLedger(Signs signs) {
-        if (signs.lacksMajority || (mode == Mode.EXECUTING && isStillOfUse(signs))) {
+        long unpressedMillis = sweptMillis - pressedMillis;
+        boolean couldHelp = !signs.mayShed && signs.isLevel && unpressedMillis > 0;
+        if (signs.lacksMajority || couldHelp || (mode == Mode.EXECUTING && isStillOfUse(signs))) {
             return Mode.EXECUTING;
         }
-        // A try that is too much for it would hold up everybody.
-        long restMillis = signs.isNeeded ? STUCK_MILLIS : LATE_MILLIS;
-        return signs.mayRest && !isRestUsedUp && sweptMillis - pressedMillis < restMillis
-                ? Mode.RESTING
-                : Mode.FOLLOWING;
+        // With no seat to spare, a step that is too much for it holds up everybody.
+        if (!signs.mayRest
+                || isRestUsedUp
+                || Math.min(unpressedMillis, sweptMillis - begunMillis)
+                        >= (signs.isNeeded ? LONGEST_CALM_MILLIS : NEEDED_MILLIS)) {
+            return Mode.CATCHING_UP;
+        }
+        return unpressedMillis < (signs.isNeeded ? STUCK_MILLIS : LATE_MILLIS) ? Mode.RESTING : Mode.FOLLOWING;
     }
 
     /** A ledger that the others have left behind adds to no majority. */

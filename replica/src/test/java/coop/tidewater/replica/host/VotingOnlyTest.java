@@ -76,7 +76,9 @@ class VotingOnlyTest {
         relieve();
         isLevel = false;
         modesIn(500);
-        assertThat(modesIn(60_000)).containsOnly(Mode.FOLLOWING);
+        assertThat(modesIn(9_000)).containsOnly(Mode.FOLLOWING);
+        modesIn(500);
+        assertThat(modesIn(60_000)).containsOnly(Mode.CATCHING_UP);
 
         isLevel = true;
         assertThat(millisUntilFull()).isEqualTo(2_000);
@@ -105,12 +107,22 @@ class VotingOnlyTest {
     }
 
     @Test
+    void itDoesNotWaitForThatOnceFewLedgersAreLevel() {
+        starve();
+        relieve();
+        assertThat(modesIn(1_000)).doesNotContain(Mode.EXECUTING);
+
+        mayShed = false;
+        assertThat(modesIn(500)).containsOnly(Mode.EXECUTING);
+    }
+
+    @Test
     void itsLedgerDoesNotRestForGood() {
         starve();
         isLevel = false;
 
         assertThat(modesIn(LONGEST_REST_MILLIS)).containsOnly(Mode.RESTING);
-        assertThat(modesIn(LONGEST_REST_MILLIS / 2)).containsOnly(Mode.FOLLOWING);
+        assertThat(modesIn(LONGEST_REST_MILLIS / 2)).containsOnly(Mode.CATCHING_UP);
     }
 
     private void starve() {
