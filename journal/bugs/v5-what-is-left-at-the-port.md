@@ -17,6 +17,15 @@ and it runs beside the payment's other reads. If so, the fence is filed as *over
 | **Read before signing** | Chosen. The first stays beside it, for a node that lags, where the rival has the same terms or is a 402's trace |
 | Begin a new run within the process | It needs no operator. But each request that is under way would have to be judged again |
 
+**What it costs** is lost in the noise of the only measurement. `PortBenchmark` ran twice each way on real processes, with phases of 4 and 6 s, on three cores of a busy machine, so a quiet run is owed. The new port also forwards references.
+
+| Payments a second | Before | After |
+|---|---|---|
+| 1,000 connections | 412, 442 | 298, 481 |
+| Batches of 100 | 656, 793 | 599, 775 |
+| Batches of 1,000, from one account | 698, 521 | 330, 1,024 |
+| Batches with sealed references | 466, 439 | 368, 580 |
+
 **Open.** The read sees only what the first life's actions have done by then, at a node that does not lag. A snapshot from before the run's fence is not told from an older store, so a key that names that run is signed.
 A resumed run that reaches no node says 402, as below. No test restores a real snapshot: they play the first life by signing with the run's numbers.
 
