@@ -128,7 +128,6 @@ public final class Sockets implements Connections {
 
     @Override
     public void serve() throws IOException {
-        warmup.stateIsLoaded();
         admitClients();
         Node.Running running = node.running();
         DataFolder data = node.opened().data();

@@ -37,7 +37,6 @@ public final class Warmup {
 
     private final CompletableFuture<Void> loading = CompletableFuture.runAsync(Warmup::load, Warmup::inTheBackground);
     private final CompletableFuture<Void> opening = new CompletableFuture<>();
-    private final CompletableFuture<Void> serving = new CompletableFuture<>();
 
     private volatile CompletableFuture<Boolean> rehearsal = CompletableFuture.completedFuture(true);
 
@@ -53,8 +52,7 @@ public final class Warmup {
 
     /**
      * A node that was stopped under load falls further behind with every moment. It keeps its cores for opening, and needs no rehearsal,
-     * since catching up is one. It checks hardly a signature before it has its state, so the vectors wait until then.
-     * Any other node does it all, to be ready for the first load: at once, or as soon as it has joined the graph
+     * since catching up is one. Any other node does it all, to be ready for the first load: at once, or as soon as it has joined the graph
      * if it has a log to go on from.
      */
     public void suit(List<Event> logged, Optional<NodeConfig.Tls> tls) {
@@ -67,25 +65,22 @@ public final class Warmup {
             rehearsal = new CompletableFuture<Boolean>()
                     .completeOnTimeout(false, MOST_WAIT.toMillis(), TimeUnit.MILLISECONDS);
         }
+        if (logged.isEmpty()) {
+            // Again, for those that loading the state has started.
+            var _ = opening.thenRun(() -> inTheBackground(Priority::raiseTheJvmsThreads));
+        }
         var _ = (logged.isEmpty() ? loading : opening).thenRun(() -> {
-            inTheBackground(Priority::raiseTheJvmsThreads);
+            inTheBackground(Warmup::hurryTheCompilers);
             inTheBackground(() -> HeapToucher.ofThisProcess().ifPresent(heap -> heap.touch(opening::isDone)));
             if (!isInAHurry) {
-                inTheBackground(Warmup::testTheVectors);
                 inTheBackground(() -> rehearse(tls));
-            }
-        });
-        var _ = serving.thenRun(() -> {
-            // Again, for those that loading the state has started.
-            inTheBackground(Priority::raiseTheJvmsThreads);
-            if (isInAHurry) {
-                inTheBackground(Warmup::testTheVectors);
             }
         });
     }
 
     /** The self-test's thread inherits this one's priority. */
-    private static void testTheVectors() {
+    private static void hurryTheCompilers() {
+        Priority.raiseTheJvmsThreads();
         Priority.LEDGER.adopt();
         VectorUnit.OF_THIS_PROCESS.test().thenAccept(outcome -> LOG.log(INFO, outcome));
     }
@@ -114,9 +109,5 @@ public final class Warmup {
 
     public void nodeHasOpened() {
         opening.complete(null);
-    }
-
-    public void stateIsLoaded() {
-        serving.complete(null);
     }
 }
