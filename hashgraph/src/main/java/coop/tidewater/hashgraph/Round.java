@@ -110,19 +110,20 @@ final class Round {
         return firstHashes;
     }
 
-    boolean hasEventsByAll(BitSet creators) {
-        return includes(firstCreators, creators);
+    BitSet withoutEventsAmong(BitSet creators) {
+        return without(creators, firstCreators);
     }
 
     /** Whether the sources of each of these events are by just that bare supermajority. */
     boolean allHaveSourcesBy(BitSet cells, BitSet creators) {
-        return cellsBySourceCreators.get(creators) instanceof BitSet alike && includes(alike, cells);
+        return cellsBySourceCreators.get(creators) instanceof BitSet alike
+                && without(cells, alike).isEmpty();
     }
 
-    private static boolean includes(BitSet all, BitSet some) {
+    private static BitSet without(BitSet some, BitSet leftOut) {
         var others = (BitSet) some.clone();
-        others.andNot(all);
-        return others.isEmpty();
+        others.andNot(leftOut);
+        return others;
     }
 
     boolean isForkedBy(int creator) {

@@ -15,8 +15,8 @@ import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.replica.host.Clock;
 import coop.tidewater.replica.host.Counters;
 import coop.tidewater.replica.host.Counters.Mark;
-import coop.tidewater.replica.wire.CompactEvent;
 import coop.tidewater.replica.wire.EventRequest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -72,46 +72,58 @@ final class ParentResolver {
     Event complete(BufferedEvent child) {
         child.awaited.clear();
         child.isWantedInFull = false;
-        Optional<Event> usual = child.isCompact() ? child.event.completedFrom(graph) : Optional.empty();
-        return usual.isPresent() ? usual.get() : completeOneByOne(child);
-    }
-
-    /** For an event that is whole, or has a parent that is missing, pruned or forked. */
-    private @Nullable Event completeOneByOne(BufferedEvent child) {
-        CompactEvent compact = child.event;
-        Event whole = compact.wholeEvent();
-        var parents = new EventRef[compact.parentCount()];
-        counters.add(Mark.PARENTS_LOOKED_UP, parents.length);
-        long floor = graph.floor();
-        boolean areAllKnown = true;
-        int absent = 0;
-        for (int i = 0; i < parents.length; i++) {
-            long slot = compact.parentSlot(i);
-            if (Slot.roundOf(slot) < floor) {
-                parents[i] = whole == null ? pruned.get(slot) : whole.parents().get(i);
-                areAllKnown &= parents[i] != null;
-                if (whole != null && !tips.isForker(Slot.creatorOf(slot))) {
-                    keepName(whole.parents().get(i));
-                }
-            } else {
-                parents[i] = whole == null
-                        ? graph.firstRef(slot)
-                        : heldName(whole.parents().get(i));
-                absent += parents[i] == null ? 1 : 0;
-            }
+        if (child.event.wholeEvent() instanceof Event whole) {
+            return completeWhole(child, whole);
         }
-        if (absent > 0) {
-            if (awaitAbsent(child, parents)) {
-                wantInFullIf(
-                        isAcrossAFork(child)
-                                || isAncient(child.oldestParentRound, child)
-                                || hasLostAParent(child)
-                                || (!areAllKnown && isFirstToLackAName(child, parents)),
-                        child);
-            }
+        if (awaitsOnlyItsSelfParent(child)) {
+            awaitAbsent(child, new long[] {selfParentOf(child)}, List.of(), true);
             return null;
         }
-        Event event = whole != null ? withNames(whole, parents) : areAllKnown ? compact.complete(parents) : null;
+        Optional<Event> usual = child.event.completedFrom(graph);
+        if (usual.isPresent()) {
+            return usual.get();
+        }
+        long[] absent = child.event.slotsAbsentFrom(graph);
+        if (absent.length > 0) {
+            awaitAbsent(child, absent, List.of(), areManyUnheardOf(absent));
+            return null;
+        }
+        return completeOneByOne(child);
+    }
+
+    private @Nullable Event completeWhole(BufferedEvent child, Event whole) {
+        var parents = new EventRef[whole.parents().size()];
+        counters.add(Mark.PARENTS_LOOKED_UP, parents.length);
+        var absent = new ArrayList<EventRef>(0);
+        int place = 0;
+        for (EventRef named : whole.parents()) {
+            Event held = graph.find(named);
+            parents[place++] = held == null ? named : held.ref();
+            if (held == null && named.round() >= graph.floor()) {
+                absent.add(named);
+            } else if (held == null && !tips.isForker(named.creator())) {
+                keepName(named);
+            }
+        }
+        if (absent.isEmpty()) {
+            return withNames(whole, parents);
+        }
+        long[] slots = Event.slotsOf(absent);
+        awaitAbsent(child, slots, absent, areManyUnheardOf(slots));
+        return null;
+    }
+
+    /** For a bare event that lacks nothing above the floor, but has a parent below it, or in a slot that is forked. */
+    private @Nullable Event completeOneByOne(BufferedEvent child) {
+        var parents = new EventRef[child.event.parentCount()];
+        counters.add(Mark.PARENTS_LOOKED_UP, parents.length);
+        boolean areAllKnown = true;
+        for (int i = 0; i < parents.length; i++) {
+            long slot = child.event.parentSlot(i);
+            parents[i] = Slot.roundOf(slot) < graph.floor() ? pruned.get(slot) : graph.firstRef(slot);
+            areAllKnown &= parents[i] != null;
+        }
+        Event event = areAllKnown ? child.event.complete(parents) : null;
         if (event == null && areAllKnown && completeFromClaims(child, parents)) {
             return complete(child);
         }
@@ -124,12 +136,14 @@ final class ParentResolver {
     }
 
     /** To find that out only when its other parents are in would take a round trip for each round above the floor. */
-    private boolean isFirstToLackAName(BufferedEvent child, @Nullable EventRef[] known) {
+    private boolean isFirstToLackAName(BufferedEvent child) {
         boolean isFirst = false;
-        for (int i = 0; i < known.length; i++) {
+        for (int i = 0;
+                child.isCompact() && child.oldestParentRound < graph.floor() && i < child.event.parentCount();
+                i++) {
             long slot = child.event.parentSlot(i);
-            if (known[i] == null
-                    && Slot.roundOf(slot) < graph.floor()
+            if (Slot.roundOf(slot) < graph.floor()
+                    && pruned.get(slot) == null
                     && isNameKept(slot)
                     && namesAskedFor.get(slot) == null) {
                 namesAskedFor.set(slot, true);
@@ -139,59 +153,70 @@ final class ParentResolver {
         return isFirst;
     }
 
-    /** False if its sender has run out of room. */
-    private boolean awaitAbsent(BufferedEvent child, @Nullable EventRef[] held) {
-        Event whole = child.event.wholeEvent();
-        int looks = awaitsOnlyItsSelfParent(child, held) ? 1 : held.length;
-        boolean areOnTheirWay = !child.isOutOfTurn && (looks < held.length || areManyUnheardOf(child, held));
-        counters.add(Mark.PARENTS_LOOKED_UP, 2L * looks);
-        int seenTo = 0;
+    /**
+     * @param slots in the parents' order
+     * @param names those of a whole event's, and otherwise none
+     * @param areUnread whether they are likely to stand in this node's links, if the child came in turn
+     */
+    private void awaitAbsent(BufferedEvent child, long[] slots, List<EventRef> names, boolean areUnread) {
+        counters.add(Mark.PARENTS_LOOKED_UP, 2L * slots.length);
         // The self-parent, and then from a place of its own, so that every event has children that wait for it.
-        int others = held.length - 1;
-        int turn = (1 + child.ref().creator()) % Math.max(1, others);
-        for (int step = 0; step < looks; step++) {
-            int i = step == 0 ? 0 : step + turn - (step + turn > others ? others : 0);
-            long slot = child.event.parentSlot(i);
-            if (held[i] != null || Slot.roundOf(slot) < graph.floor()) {
-                continue;
+        int firstOther = Slot.creatorOf(slots[0]) == child.event.parentsCreator(0) ? 1 : 0;
+        int next = firstOther;
+        if (slots.length > 1) {
+            int others = child.event.parentCount() - 1;
+            int fromCreator = child.event.parentsCreator(1 + (1 + child.ref().creator()) % others);
+            while (next < slots.length && Slot.creatorOf(slots[next]) < fromCreator) {
+                next++;
             }
-            EventRef named = whole == null ? null : whole.parents().get(i);
+        }
+        int seenTo = 0;
+        for (int step = 0; step < slots.length; step++) {
+            next = next == slots.length ? firstOther : next;
+            int i = step < firstOther ? 0 : next++;
+            EventRef named = names.isEmpty() ? null : names.get(i);
             if (named != null && permits.isBacked(child.ref())) {
                 permits.backed(named);
             }
-            if (missing.isSeenTo(slot, named) && ++seenTo > AWAITED_AT_ONCE) {
+            if (missing.isSeenTo(slots[i], named) && ++seenTo > AWAITED_AT_ONCE) {
                 continue;
             }
-            EventRequest request = named == null ? EventRequest.any(slot) : EventRequest.exactly(named);
-            if (!await(request, child, areOnTheirWay) || !missing.hasRoomFor(child.sender)) {
-                return false;
+            EventRequest request = named == null ? EventRequest.any(slots[i]) : EventRequest.exactly(named);
+            if (!await(request, child, areUnread && !child.isOutOfTurn) || !missing.hasRoomFor(child.sender)) {
+                return;
             }
         }
-        return true;
+        wantInFullIf(
+                isAcrossAFork(child)
+                        || isAncient(child.oldestParentRound, child)
+                        || hasLostAParent(child)
+                        || isFirstToLackAName(child),
+                child);
     }
 
     /**
      * Far above the graph, a round's events all lack the same parents, and to note that for each would cost more than to admit it. So a
      * few look for all, and the others only once their self-parents are in.
      */
-    private boolean awaitsOnlyItsSelfParent(BufferedEvent child, @Nullable EventRef[] held) {
-        long selfParent = child.event.parentSlot(0);
+    private boolean awaitsOnlyItsSelfParent(BufferedEvent child) {
         int creator = child.ref().creator();
-        return child.isCompact()
-                && !tips.isWithinReach(child.round())
+        return !tips.isWithinReach(child.round())
                 && missing.isPressed()
-                && held[0] == null
-                && Slot.creatorOf(selfParent) == creator
-                && Slot.roundOf(selfParent) >= graph.floor()
+                && child.event.selfParentRound() >= graph.floor()
+                && graph.firstRef(selfParentOf(child)) == null
                 && !tips.isForker(creator)
                 && (creator + child.round()) % Math.max(1, roster.size() / SCOUTS_PER_ROUND) != 0;
     }
 
+    private static long selfParentOf(BufferedEvent child) {
+        return Slot.pack(child.ref().creator(), child.event.selfParentRound(), 0);
+    }
+
     /** If they are more than liars can have kept back, this node has yet to read them from its links. */
-    private boolean areManyUnheardOf(BufferedEvent child, @Nullable EventRef[] held) {
+    private boolean areManyUnheardOf(long[] absent) {
         int left = roster.tolerated() + 1;
-        for (int i = 0; left > 0 && left <= held.length - i; i++) {
-            left -= held[i] == null && buffered.at(child.event.parentSlot(i)).isEmpty() ? 1 : 0;
+        for (int i = 0; left > 0 && left <= absent.length - i; i++) {
+            left -= buffered.at(absent[i]).isEmpty() ? 1 : 0;
         }
         return left == 0;
     }
@@ -209,11 +234,6 @@ final class ParentResolver {
             child.event = child.event.with(hashes).orElse(child.event);
         }
         return !child.isCompact();
-    }
-
-    private @Nullable EventRef heldName(EventRef named) {
-        Event held = graph.find(named);
-        return held == null ? null : held.ref();
     }
 
     /** Its own copies of its parents' names would take five times the memory of all the rest. */

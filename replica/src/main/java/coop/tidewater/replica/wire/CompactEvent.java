@@ -21,7 +21,9 @@ import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.protocol.roster.Roster;
 import coop.tidewater.protocol.wire.Decoder;
 import coop.tidewater.protocol.wire.Encoder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -182,6 +184,18 @@ public final class CompactEvent implements Message {
         return slots[parent];
     }
 
+    /** That of {@link #parentSlot}, without spelling out the slots. */
+    public int parentsCreator(int parent) {
+        var others = new BitSet();
+        parentLayers.forEach(parents -> others.or(parents.creators()));
+        int creator = others.get(ref.creator()) ? ref.creator() : others.nextSetBit(0);
+        others.clear(creator);
+        for (int place = 1; place <= parent; place++) {
+            creator = others.nextSetBit(place == 1 ? 0 : creator + 1);
+        }
+        return creator;
+    }
+
     /** -1 if it has none. */
     public long selfParentRound() {
         for (Layer parents : parentLayers) {
@@ -246,6 +260,17 @@ public final class CompactEvent implements Message {
         return graph.fingerprintOf(parents).equals(fingerprint)
                 ? Optional.of(new Event(ref, signed.header(), signed.signature(), parents, payload))
                 : Optional.empty();
+    }
+
+    /** Its parents' slots, from the graph's floor up, that hold no event yet. They are in the parents' order. */
+    public long[] slotsAbsentFrom(Hashgraph graph) {
+        var absent = new ArrayList<Layer>(parentLayers.size());
+        for (Layer parents : parentLayers) {
+            if (parents.round() >= graph.floor()) {
+                absent.add(graph.emptySlotsOf(parents));
+            }
+        }
+        return inOrder(absent, ref.creator(), new long[SlotCodec.countOf(absent)]);
     }
 
     @SuppressWarnings("ReferenceEquality") // Only a short cut before equals.

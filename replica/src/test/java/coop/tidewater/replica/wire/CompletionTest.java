@@ -33,12 +33,19 @@ class CompletionTest {
     @ValueSource(ints = {1, 4, 63, 64, 65, 130})
     void anEventFromTheWireHasItsParentsAndItsPlaceInTheOrder(int seats) {
         var graph = new Hashgraph(seats, Rules.standard(seats));
+        var empty = new Hashgraph(seats, Rules.standard(seats));
         var twin = new Hashgraph(seats, Rules.standard(seats));
 
         for (int round = 0; round < 12; round++) {
             for (Event made : nextRound(seats)) {
-                Event completed = overTheWire(made).completedFrom(graph).orElseThrow();
+                CompactEvent bare = overTheWire(made);
+                Event completed = bare.completedFrom(graph).orElseThrow();
 
+                assertThat(bare.slotsAbsentFrom(graph)).isEmpty();
+                assertThat(bare.slotsAbsentFrom(empty)).isEqualTo(Event.slotsOf(made.parents()));
+                assertThat(IntStream.range(0, bare.parentCount()).map(bare::parentsCreator))
+                        .isEqualTo(
+                                made.parents().stream().map(EventRef::creator).toList());
                 assertThat(new ArrayList<>(completed.parents())).isEqualTo(made.parents());
                 assertThat(IntStream.range(0, made.parents().size()).mapToObj(completed.parents()::get))
                         .isEqualTo(made.parents());
@@ -57,6 +64,7 @@ class CompletionTest {
         Event child = event(0, 1, first.stream().map(Event::ref).toList(), 0);
         Hashgraph graph = graphOf(first.subList(0, 3));
         assertThat(overTheWire(child).completedFrom(graph)).isEmpty();
+        assertThat(overTheWire(child).slotsAbsentFrom(graph)).containsExactly(Slot.pack(3, 0, 0));
 
         graph.add(event(3, 0, List.of(), 1));
         assertThat(overTheWire(child).completedFrom(graph)).isEmpty();
