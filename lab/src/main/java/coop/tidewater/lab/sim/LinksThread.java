@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the time of the thread that reads and writes a node's links, and hands what it has read to the replica's. */
 final class LinksThread {
@@ -25,7 +26,7 @@ final class LinksThread {
     /** A message passes the links' thread and a tunnel's, at either end. */
     private static final int LINK_WAKE_UPS = 4;
 
-    private record Input(int peer, LongConsumer afterMillis) {}
+    private record Input(int peer, @Nullable Message message, LongConsumer afterMillis) {}
 
     private final World world;
     private final Machine machine;
@@ -78,7 +79,7 @@ final class LinksThread {
 
     /** News of a link stays in order with its messages. */
     void report(int peer, Runnable news) {
-        passTunnel(0, () -> pass(peer, 0, _ -> news.run()));
+        passTunnel(0, () -> pass(peer, null, 0, _ -> news.run()));
     }
 
     /** A shared tunnel outlives this process, and runs on while it is frozen. */
@@ -92,10 +93,11 @@ final class LinksThread {
         if (message instanceof CompactEvent event && event.omitsKeys()) {
             pass(
                     peer,
+                    message,
                     micros + event.payload().count() * Costs.KEY_LOOKUP,
                     waitedMillis -> withKeys(event).ifPresent(whole -> then.accept(whole, waitedMillis)));
         } else {
-            pass(peer, micros, waitedMillis -> then.accept(message, waitedMillis));
+            pass(peer, message, micros, waitedMillis -> then.accept(message, waitedMillis));
         }
     }
 
@@ -128,10 +130,10 @@ final class LinksThread {
         }
     }
 
-    private void pass(int peer, double workMicros, LongConsumer input) {
+    private void pass(int peer, @Nullable Message message, double workMicros, LongConsumer input) {
         loop.post(() -> {
             loop.charge(workMicros);
-            read.add(new Input(peer, input));
+            read.add(new Input(peer, message, input));
         });
     }
 
@@ -140,6 +142,7 @@ final class LinksThread {
         for (Input input : read) {
             replicaThread.post(
                     machine.host().isPresent() ? input.peer : ReplicaInputs.OWN,
+                    input.message,
                     () -> input.afterMillis.accept(machine.nowMillis() - postedMillis));
         }
         read.clear();

@@ -1,5 +1,7 @@
 package coop.tidewater.node.runtime;
 
+import coop.tidewater.replica.wire.CompactEvent;
+import coop.tidewater.replica.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,40 +14,75 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What waits for the replica's thread. Peers take turns, and the node's own threads have every second turn. So neither a backlog of
+ * What waits for the replica's thread. Peers take turns, and the node's own threads have every second input. So neither a backlog of
  * gossip nor one peer's flood stands in front of a sync, a block or another peer. Each source's inputs stay in order.
+ *
+ * <p>A peer's turn is one round of its messages. Near peers send more in a round than far ones. With one message a turn, a backlog would
+ * all be theirs, and the others' events would be read only to wait for them.
  */
 public final class ReplicaInputs<T> {
     /** The source of what no peer has sent. */
     public static final int OWN = -1;
 
-    private record Posted<T>(int source, T input) {}
+    /** An event, a share, and a few inventories and repairs. */
+    private static final int MAX_INPUTS_PER_TURN = 5;
+
+    private record Posted<T>(int source, T input, @Nullable Message message) {}
+
+    private static final class Source<T> {
+        final Queue<Posted<T>> waiting = new ArrayDeque<>();
+
+        /** Of the last event that was taken. */
+        long round = -1;
+
+        T take() {
+            Posted<T> next = waiting.remove();
+            round = next.message instanceof CompactEvent event ? event.ref().round() : round;
+            return next.input;
+        }
+
+        boolean isAtATurnsStart() {
+            Message next = waiting.element().message;
+            return next == null
+                    || (next instanceof CompactEvent event && event.ref().round() > round);
+        }
+    }
 
     private final Queue<Posted<T>> posted = new ConcurrentLinkedQueue<>();
     private final AtomicInteger size = new AtomicInteger();
     private final AtomicReference<@Nullable Thread> sleeper = new AtomicReference<>();
 
     // The rest is for the replica's thread alone.
-    private final Queue<T> own = new ArrayDeque<>();
-    private final List<Queue<T>> byPeer = new ArrayList<>();
+    private final Source<T> own = new Source<>();
+    private final List<Source<T>> byPeer = new ArrayList<>();
 
-    /** The peers' queues that are not empty. */
-    private final Queue<Queue<T>> turns = new ArrayDeque<>();
+    /** The peers that have something waiting. */
+    private final Queue<Source<T>> turns = new ArrayDeque<>();
 
+    private int takenInTurn;
     private boolean wasOwn;
 
     /** Any thread may add. */
     public void add(int source, T input) {
-        addQuietly(source, input);
+        add(source, input, null);
+    }
+
+    /** @param message the one that the input delivers */
+    public void add(int source, T input, @Nullable Message message) {
+        post(new Posted<>(source, input, message));
         if (sleeper.get() != null) {
             LockSupport.unpark(sleeper.getAndSet(null));
         }
     }
 
-    /** For what can wait until the thread wakes for something else. */
-    public void addQuietly(int source, T input) {
+    /** For an own input that can wait until the thread wakes for something else. */
+    public void addQuietly(T input) {
+        post(new Posted<>(OWN, input, null));
+    }
+
+    private void post(Posted<T> next) {
         size.incrementAndGet();
-        posted.add(new Posted<>(source, input));
+        posted.add(next);
     }
 
     /** Any thread may ask. */
@@ -73,26 +110,35 @@ public final class ReplicaInputs<T> {
         while (posted.poll() instanceof Posted<T> next) {
             sort(next);
         }
-        wasOwn = !own.isEmpty() && (!wasOwn || turns.isEmpty());
-        Queue<T> next = wasOwn ? own : turns.poll();
-        if (next == null) {
+        wasOwn = !own.waiting.isEmpty() && (!wasOwn || turns.isEmpty());
+        if (!wasOwn && turns.isEmpty()) {
             return null;
         }
-        if (!wasOwn && next.size() > 1) {
-            turns.add(next);
-        }
         size.decrementAndGet();
-        return next.remove();
+        return wasOwn ? own.take() : takeAPeers();
+    }
+
+    private T takeAPeers() {
+        Source<T> peer = turns.element();
+        T input = peer.take();
+        if (peer.waiting.isEmpty() || ++takenInTurn == MAX_INPUTS_PER_TURN || peer.isAtATurnsStart()) {
+            takenInTurn = 0;
+            turns.remove();
+            if (!peer.waiting.isEmpty()) {
+                turns.add(peer);
+            }
+        }
+        return input;
     }
 
     private void sort(Posted<T> next) {
         while (byPeer.size() <= next.source) {
-            byPeer.add(new ArrayDeque<>());
+            byPeer.add(new Source<>());
         }
-        Queue<T> queue = next.source == OWN ? own : byPeer.get(next.source);
-        if (next.source != OWN && queue.isEmpty()) {
-            turns.add(queue);
+        Source<T> source = next.source == OWN ? own : byPeer.get(next.source);
+        if (next.source != OWN && source.waiting.isEmpty()) {
+            turns.add(source);
         }
-        queue.add(next.input);
+        source.waiting.add(next);
     }
 }

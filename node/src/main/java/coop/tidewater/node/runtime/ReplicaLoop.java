@@ -105,14 +105,18 @@ public final class ReplicaLoop implements Mesh.Listener {
     /** For news that matters only to a later tick, and is not worth a waking. */
     void postQuietly(Consumer<Replica> input) {
         if (!threads.isStopped()) {
-            inputs.addQuietly(ReplicaInputs.OWN, input);
+            inputs.addQuietly(input);
             posted.run();
         }
     }
 
     private void post(int source, Consumer<Replica> input) {
+        post(source, null, input);
+    }
+
+    private void post(int source, @Nullable Message message, Consumer<Replica> input) {
         if (!threads.isStopped()) {
-            inputs.add(source, input);
+            inputs.add(source, input, message);
             posted.run();
         }
     }
@@ -235,7 +239,7 @@ public final class ReplicaLoop implements Mesh.Listener {
     @Override
     public void received(int peer, Message message, Runnable handled) {
         long postedMillis = clock.nowMillis();
-        post(peer, replica -> {
+        post(peer, message, replica -> {
             if (message instanceof Message.Share share) {
                 seats.signed(peer, share.height());
             }

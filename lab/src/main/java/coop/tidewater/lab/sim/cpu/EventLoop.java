@@ -2,7 +2,9 @@ package coop.tidewater.lab.sim.cpu;
 
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.node.runtime.ReplicaInputs;
+import coop.tidewater.replica.wire.Message;
 import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread that works in turns: it handles the inputs that have gathered, spends the time that they were charged,
@@ -36,12 +38,12 @@ public final class EventLoop {
     }
 
     public void post(Runnable input) {
-        post(ReplicaInputs.OWN, input);
+        post(ReplicaInputs.OWN, null, input);
     }
 
     /** Sources take turns, as on the real replica's thread. */
-    public void post(int source, Runnable input) {
-        inputs.add(source, input);
+    public void post(int source, @Nullable Message message, Runnable input) {
+        inputs.add(source, input, message);
         wake();
     }
 
