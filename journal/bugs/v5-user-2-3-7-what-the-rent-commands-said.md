@@ -16,3 +16,5 @@ of four first, and what to do. The limit stays, since old libraries cannot decod
 The limit stays. The refusal now says to ask for an offer with another `--name`, and the guide has the limit.
 
 **Tests.** `RentCommandsTest.aChangeSaysWhatItLeftAndARefusalGivesItsTrueReason` and `anOfficerIsToldOfTheLimitOnApprovals`. The page gives the same reasons for user-3 and user-7, and `web/browser/rent-words.test.ts` has all three.
+
+**Run again** once each on real processes, all three cases passed. Their three limits in the ledger stay.
