@@ -26,7 +26,7 @@ abstract class Field {
     /** So far behind the array's header, a cache line begins. */
     static final int PADDING = 6;
 
-    /** G1 and Shenandoah put so large an array at a region's start, and leave it there. Vectors that straddle cache lines cost an eighth more. */
+    /** G1 puts so large an array at a region's start, and leaves it there. Vectors that straddle cache lines cost an eighth more. */
     static final int ALIGNED_WORDS = (1 << 19) - 8;
 
     /** So many more may be that large, which keeps them to a 64th of the heap however many threads there are. */

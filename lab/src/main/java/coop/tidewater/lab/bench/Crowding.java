@@ -42,7 +42,6 @@ record Crowding(int nodes, int machineCores) {
         }
         return List.of(
                 "-XX:-UseG1GC",
-                "-XX:-UseShenandoahGC",
                 "-XX:+UseSerialGC",
                 "-XX:ActiveProcessorCount=1",
                 "-Xms256m",

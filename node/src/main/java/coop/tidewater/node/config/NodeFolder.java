@@ -23,6 +23,9 @@ public record NodeFolder(Path path) {
 
     private static final int LARGE_CORES = 4;
 
+    /** A larger young generation costs less processor time, and makes longer pauses: journal 180. */
+    private static final int HEAP_PER_YOUNG = 4;
+
     private static final int SMALL_START_MEGABYTES = 256;
 
     /** Compiling then takes half as long, and the code is no slower: journal 181. */
@@ -152,20 +155,17 @@ public record NodeFolder(Path path) {
         return command;
     }
 
-    /**
-     * With no seat to spare, each node's pause is everybody's. So a large node collects while it runs, which needs a heap with room to
-     * spare: journal/decisions/v5-a-collector-without-pauses.md.
-     */
+    /** What survives one collection is mostly the graph, which outlives the next few too: so it is copied only once. */
     private static List<String> heapOptions(int heapMegabytes, int cores) {
-        var options = new ArrayList<>(List.of("-Xmx" + heapMegabytes + "m"));
+        var options = new ArrayList<>(List.of("-XX:+UseG1GC", "-Xmx" + heapMegabytes + "m"));
         if (heapMegabytes < LARGE_HEAP_MEGABYTES || cores < LARGE_CORES) {
             options.add("-Xms" + Math.min(heapMegabytes, SMALL_START_MEGABYTES) + "m");
-            options.add("-XX:+UseG1GC");
             options.add("-XX:MaxGCPauseMillis=50");
             return options;
         }
         options.add("-Xms" + heapMegabytes + "m");
-        options.add("-XX:+UseShenandoahGC");
+        options.add("-Xmn" + heapMegabytes / HEAP_PER_YOUNG + "m");
+        options.add("-XX:MaxTenuringThreshold=0");
         options.add("-XX:MetaspaceSize=128m"); // Or loading the classes would start a collection.
         if (System.getProperty("os.name").equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");

@@ -69,7 +69,6 @@ public enum Priority {
                     GRAPH.giveTo(Integer.parseInt(thread.getName()));
                 } else if (name.contains(" CompilerThre")
                         || name.startsWith("G1 ")
-                        || name.startsWith("Shenandoah")
                         || name.startsWith("ForkJoinPool.co")) {
                     LEDGER.giveTo(Integer.parseInt(thread.getName()));
                 }
