@@ -36,9 +36,7 @@ final class Starvation {
         return new VotingOnly.Signs(
                 hasServed && epoch.isWitness() && certifier.mayCountersign() && haveOthersLedgersToSpare(),
                 epoch.isLate(),
-                certifier.isLedgerBehind() && !peers.link().isLagging(),
                 !peers.quorum().hasSpareSeats(),
-                certifier.countersignedHeight() >= 0,
                 peersHeight - ownHeight <= FRESH_ROUNDS && !certifier.isSuspended(),
                 lacksMajority(ownHeight + epoch.graph.orderedRound() - certifier.ledgerRound()),
                 isFollowed && epoch.listening() == Message.Listening.YES);
@@ -50,17 +48,19 @@ final class Starvation {
     }
 
     /**
-     * Of a supermajority, a majority must execute. Three quarters of the rest may be voting only, which among fewer than thirteen seats
-     * is nobody. Liars can feign level ledgers, and then cost one wait for a majority.
+     * A majority must execute, also once a third of all have died: that leaves 50 of 300 that may lag. If they have died already, a
+     * quarter of those are kept in hand, which among fewer than thirteen seats is all. Liars can feign level ledgers, and then cost one
+     * wait for a majority.
      */
     private boolean haveOthersLedgersToSpare() {
         Roster roster = certifier.roster();
-        int spare = (roster.supermajority() - roster.majority()) * 3 / 4;
-        long levelHeight = peers.honestHeight() - FRESH_ROUNDS;
+        int spare = roster.supermajority() - roster.majority();
+        int spareOfFew = spare * 3 / 4;
+        long levelHeight = Math.max(0, peers.honestHeight() - 2 * FRESH_ROUNDS);
         long level = peers.seated().stream()
-                .filter(peer -> peer.height() >= Math.max(0, levelHeight))
+                .filter(peer -> peer.height() >= levelHeight)
                 .count();
-        return spare > 0 && level >= roster.supermajority() - spare;
+        return spareOfFew > 0 && level > peers.seated().size() - spare && level >= roster.supermajority() - spareOfFew;
     }
 
     private boolean lacksMajority(long orderedHeight) {

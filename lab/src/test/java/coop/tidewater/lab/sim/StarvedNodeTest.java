@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coop.tidewater.lab.liar.Middleman;
 import coop.tidewater.lab.sim.SimFault.Crash;
 import coop.tidewater.lab.sim.SimFault.SlowLedger;
+import coop.tidewater.lab.sim.net.Conditions;
 import coop.tidewater.lab.sim.time.Micros;
 import coop.tidewater.protocol.Version;
+import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Mode;
 import coop.tidewater.replica.host.Progress;
@@ -17,82 +19,98 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Of thirteen seats, seven are a majority and nine a supermajority. A ledger that is held for a while makes its node voting only. */
+/** Of thirteen seats, seven are a majority and nine a supermajority. */
 class StarvedNodeTest {
     private static final int NODES = 13;
     private static final int STARVED = NODES - 1;
     private static final List<Integer> FOUR = List.of(9, 10, 11, STARVED);
 
-    private record Glance(Progress progress, long highestRound, long carried, long checked, long applied) {}
+    private static final Conditions LATE = Conditions.TARGET.withDelay(Micros.ofMillis(300));
+
+    private record Glance(Progress progress, long highestRound, long checked, long countersigned) {}
 
     private final Map<Double, Glance> seen = new HashMap<>();
 
     @Test
-    void itGoesOnVotingAndDoesNothingElseUntilItsLedgerIsLevel() {
+    void itStaysInTheGraphAndDoesNothingElseUntilItHasTimeAgain() {
+        Script busy = script().asAmong300().withOneBusyNode().withStandIns();
+
         Result result =
-                looking(holding(script(), List.of(STARVED), 3, 9), 7, 8.9, 14).run(15);
+                looking(starving(busy, List.of(STARVED), 3, 9), 6, 8.9, 13).run(14);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(at(7).progress.mode()).isEqualTo(Mode.FOLLOWING);
-        assertThat(at(7).progress.isCurrent()).isFalse();
-        assertThat(at(8.9).progress.round()).isGreaterThanOrEqualTo(at(8.9).highestRound - 1);
-        assertThat(at(8.9).carried).isEqualTo(at(7).carried);
-        assertThat(at(8.9).checked).isEqualTo(at(7).checked);
-        assertThat(at(14).progress.isCurrent()).isTrue();
-        assertThat(at(14).checked).isGreaterThan(at(8.9).checked);
+        assertThat(at(6).progress.mode()).isEqualTo(Mode.RESTING);
+        assertThat(at(6).progress.isCurrent()).isFalse();
+        assertThat(at(8.9).progress.round()).isGreaterThanOrEqualTo(at(8.9).highestRound - Tuning.FRESH_ROUNDS);
+        assertThat(at(8.9).progress.certifiedHeight()).isEqualTo(at(6).progress.certifiedHeight());
+        assertThat(at(8.9).checked).isEqualTo(at(6).checked);
+        assertThat(at(13).progress.isCurrent()).isTrue();
+        assertThat(at(13).checked).isGreaterThan(at(8.9).checked);
     }
 
-    /** After their second lag the four wait for eight seconds. Meanwhile three others withhold their shares, which leaves six. */
+    /** Three others withhold their shares, which leaves six. */
     @Test
     void theyExecuteAgainWhenLiarsLeaveABlockWithoutAMajority() {
-        Script script = holding(holding(script(), FOUR, 3, 6), FOUR, 10, 13)
-                .during(15, 19, new SimFault.Lie(List.of(0, 1, 2), "withholding shares", _ -> new Withholder()));
+        Script script = starving(script(), FOUR, 3, 11)
+                .during(7, 11, new SimFault.Lie(List.of(0, 1, 2), "withholding shares", _ -> new Withholder()));
 
-        Result result = looking(script, 14.9, 17, 18.9).run(20);
+        Result result = looking(script, 6.9, 9.5, 10.9).run(11);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(at(14.9).progress.mode()).isEqualTo(Mode.FOLLOWING);
-        assertThat(at(17).progress.mode()).isEqualTo(Mode.EXECUTING);
-        assertThat(at(18.9).progress.certifiedHeight())
-                .isGreaterThan(at(17).progress.certifiedHeight() + 10);
+        assertThat(at(6.9).progress.mode()).isEqualTo(Mode.RESTING);
+        assertThat(at(9.5).progress.mode()).isEqualTo(Mode.EXECUTING);
+        assertThat(at(10.9).progress.certifiedHeight())
+                .isGreaterThan(at(9.5).progress.certifiedHeight() + 5);
     }
 
     @Test
-    void nobodyIsVotingOnlyWhereTooFewLedgersAreLevel() {
-        Result result = looking(holding(script(), List.of(7, 8, 9, 10, 11, STARVED), 3, 8), 7.9)
-                .run(9);
+    void nobodyIsVotingOnlyWhereOtherLedgersLagAlready() {
+        Script script = starving(script(), List.of(STARVED), 5, 8)
+                .during(3, 8, new SlowLedger(List.of(10, 11), Micros.ofSeconds(5)));
+
+        Result result = script.run(8);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(at(7.9).progress.mode()).isEqualTo(Mode.FULL);
-        assertThat(at(7.9).progress.networkHeight())
-                .isGreaterThan(at(7.9).progress.certifiedHeight() + 20);
+        assertThat(result.counts().of(Mark.SWEEPS_VOTING_ONLY)).isZero();
     }
 
     @Test
     void everyReceiptOutlastsALossOfPowerWhileTheirCountersignaturesAreNeeded() {
-        Script script = holding(holding(script(), FOUR, 3, 6), FOUR, 10, 13)
-                .during(13.5, 16, new Crash(List.of(0, 1), false))
-                .during(15, 16, new Crash(IntStream.range(2, NODES).boxed().toList(), true));
+        Script script = starving(script(), FOUR, 3, 9)
+                .during(7, 10, new SimFault.Lie(List.of(0, 1), "withholding shares", _ -> new Withholder()))
+                .during(9, 10, new Crash(IntStream.range(0, NODES).boxed().toList(), true));
 
-        Result result = looking(script, 13.5, 14.9).run(17);
+        Result result = looking(script, 7, 8.9).run(11);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(at(14.9).progress.mode()).isEqualTo(Mode.FOLLOWING);
-        assertThat(at(14.9).applied).isGreaterThan(at(13.5).applied);
+        assertThat(at(8.9).progress.mode()).isEqualTo(Mode.RESTING);
+        assertThat(at(8.9).countersigned).isGreaterThan(at(7).countersigned);
     }
 
     @Test
-    void itFollowsIntoTheNextEpoch() {
-        Script script = holding(holding(script(), List.of(STARVED), 3, 6), List.of(STARVED), 10, 13)
-                .moving(12, Membership.Kind.NEW_KEYS, 0);
+    void itsLedgerEndsItsRestForTheNextEpoch() {
+        Script script = starving(script(), List.of(STARVED), 3, 16).moving(6, Membership.Kind.NEW_KEYS, 0);
 
-        Result result = looking(script, 13, 20.5).run(21);
+        Result result = looking(script, 6.5, 15.9).run(16);
 
         assertThat(result.violations()).isEmpty();
-        assertThat(at(13).progress.epoch()).isZero();
-        assertThat(at(20.5).progress.mode().isVotingOnly()).isTrue();
-        assertThat(at(20.5).progress.epoch()).isEqualTo(1);
-        assertThat(at(20.5).progress.round()).isPositive();
+        assertThat(at(6.5).progress.mode()).isEqualTo(Mode.RESTING);
+        assertThat(at(6.5).progress.epoch()).isZero();
+        assertThat(at(15.9).progress.mode()).isEqualTo(Mode.RESTING);
+        assertThat(at(15.9).progress.epoch()).isEqualTo(1);
+        assertThat(at(15.9).progress.round()).isPositive();
+    }
+
+    /** Their echoes are late, and their threads are said to be full. */
+    private static Script starving(Script script, List<Integer> nodes, double fromSeconds, double untilSeconds) {
+        script.during(fromSeconds, untilSeconds, new SimFault.PoorLink(nodes, LATE));
+        var strain = new Moment(world -> world.machines(nodes).stream()
+                .flatMap(machine -> machine.process().stream())
+                .forEach(node -> node.replica().wasBusy(1, Tuning.LATE_MILLIS)));
+        for (double seconds = fromSeconds; seconds < untilSeconds; seconds += 0.02) {
+            script.during(seconds, seconds + 0.001, strain);
+        }
+        return script;
     }
 
     /** It takes none either, or it would make the certificates and give those away. */
@@ -114,11 +132,6 @@ class StarvedNodeTest {
         return new Script(NODES).checkingEverySignature().foundedIn(Version.newest());
     }
 
-    private static Script holding(Script script, List<Integer> nodes, double fromSeconds, double untilSeconds) {
-        return script.during(
-                fromSeconds, untilSeconds, new SlowLedger(nodes, Micros.ofSeconds(untilSeconds - fromSeconds)));
-    }
-
     private Glance at(double seconds) {
         return seen.get(seconds);
     }
@@ -132,9 +145,8 @@ class StarvedNodeTest {
                         new Glance(
                                 starved.progress().orElseThrow(),
                                 world.highestRound(),
-                                starved.counts().of(Mark.ITEMS_CARRIED),
                                 starved.counts().of(Mark.ITEMS_CHECKED),
-                                starved.counts().of(Mark.POSITIONS_APPLIED)));
+                                starved.counts().of(Mark.BLOCKS_COUNTERSIGNED)));
             }));
         }
         return script;

@@ -4,9 +4,9 @@ package coop.tidewater.replica.host;
 public enum Mode {
     /** Everything. In all other modes it is voting only: it has no clients, carries no actions, and leaves its peers to others. */
     FULL,
-    /** It executes all the same, since a block has lacked a majority, or soon might. */
+    /** Its ledger is level and leaves its vote enough time, or a block has lacked a majority. So it still executes. */
     EXECUTING,
-    /** Its ledger replays what others have certified, a few blocks at a time, so it checks no action. */
+    /** Its ledger is behind, and replays what others have certified, a few blocks at a time. It checks no action. */
     FOLLOWING,
     /** Its ledger stands still, since even so its events are late. */
     RESTING,

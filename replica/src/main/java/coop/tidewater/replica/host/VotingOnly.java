@@ -2,7 +2,6 @@ package coop.tidewater.replica.host;
 
 import static coop.tidewater.replica.Tuning.CALM_SHARE;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
-import static coop.tidewater.replica.Tuning.LONGEST_CALM_MILLIS;
 import static coop.tidewater.replica.Tuning.LONGEST_REST_MILLIS;
 import static coop.tidewater.replica.Tuning.NEEDED_MILLIS;
 import static coop.tidewater.replica.Tuning.SLOW_MILLIS;
@@ -11,9 +10,9 @@ import static coop.tidewater.replica.Tuning.STRAINED_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 
 /**
- * Chooses the {@link Mode} of a node that is short of processor. One that has left the graph needs seconds to return, and may be needed
- * at any moment, so it gives up all else first. Each reason to do so compares it with the others: an overload of all is left to the
- * {@link Tempo}.
+ * Chooses the {@link Mode} of a node that is about to fall out of the graph for want of processor. It would need seconds to return, and
+ * may be needed at any moment, so it gives up all else first. Only a minority can be late: an overload of all is left to the
+ * {@link Tempo}. Journal v5-voting-only has what happened when more nodes shed, and for longer.
  *
  * <p>This is speed only. A mode decides when the ledger is given a round or a block, and never what is signed.
  */
@@ -21,11 +20,9 @@ public final class VotingOnly {
     /**
      * What a sweep shows.
      *
-     * @param mayShed whether it has served since its start, and the ledgers of enough others are level
-     * @param isLate whether its graph or its events are well behind most others'
-     * @param isOutrun whether its ledger is behind its peers', with no fault in its link
+     * @param mayShed whether it has served since its start, and few other ledgers lag
+     * @param isLate whether its graph or its events are rounds behind most others'
      * @param isNeeded whether no seat is spare
-     * @param isCountersigning whether its ledger comes after a majority's
      * @param isLevel whether its ledger is within a few blocks of its peers'
      * @param lacksMajority whether a round that it ordered a second ago has no majority's signatures
      * @param mayRest false if only its ledger can get it on
@@ -33,9 +30,7 @@ public final class VotingOnly {
     public record Signs(
             boolean mayShed,
             boolean isLate,
-            boolean isOutrun,
             boolean isNeeded,
-            boolean isCountersigning,
             boolean isLevel,
             boolean lacksMajority,
             boolean mayRest) {}
@@ -47,7 +42,6 @@ public final class VotingOnly {
 
     // For how long each has been so.
     private long strainedMillis;
-    private long holdingUpMillis;
     private long calmMillis;
 
     private long wantedCalmMillis = STUCK_MILLIS;
@@ -62,7 +56,6 @@ public final class VotingOnly {
     private long lastStrainMillis = LONG_AGO;
     private long pressedMillis = LONG_AGO;
     private long lackedMajorityMillis = LONG_AGO;
-    private long begunMillis = LONG_AGO;
     private long returnedMillis = LONG_AGO;
 
     public Mode mode() {
@@ -80,70 +73,47 @@ public final class VotingOnly {
         sweptMillis = nowMillis;
         lackedMajorityMillis = signs.lacksMajority ? nowMillis : lackedMajorityMillis;
         lastStrainMillis = strainedMillis > 0 ? nowMillis : lastStrainMillis;
-        pressedMillis = isPressed(signs) ? nowMillis : pressedMillis;
-        boolean holdsUpRounds = signs.isNeeded && signs.isCountersigning;
-        holdingUpMillis = Math.clamp(holdingUpMillis + (holdsUpRounds ? millis : -2 * millis), 0, SLOW_MILLIS);
+        // A starved host also holds messages up in its kernel, while this thread idles. But not for long.
+        pressedMillis = signs.isLate && nowMillis - lastStrainMillis < STUCK_MILLIS ? nowMillis : pressedMillis;
         restedMillis = Math.max(0, restedMillis + (mode == Mode.RESTING ? millis : -millis));
         isRestUsedUp = restedMillis > (isRestUsedUp ? LONGEST_REST_MILLIS / 2 : LONGEST_REST_MILLIS);
+        // A collection is no sign that it has no room for more, unless they come often.
+        boolean isCalm = signs.isLevel && busyShare < CALM_SHARE;
+        calmMillis = isCalm ? calmMillis + millis : Math.max(0, calmMillis - 2 * millis);
         if (mode == Mode.FULL) {
-            if (signs.mayShed && !signs.lacksMajority && isShortOfProcessor(signs)) {
+            if (signs.mayShed && signs.isLate && strainedMillis >= STRAINED_MILLIS) {
                 begin(signs);
             }
-            return;
-        }
-        // A ledger that is level only now and then has no room for more, but a collection is no sign of that.
-        calmMillis =
-                signs.isLevel && busyShare < CALM_SHARE ? calmMillis + millis : Math.max(0, calmMillis - 4 * millis);
-        if (calmMillis >= wantedCalmMillis) {
+        } else if (calmMillis >= wantedCalmMillis) {
             mode = Mode.FULL;
             returnedMillis = nowMillis;
-            holdingUpMillis = 0;
         } else {
             mode = modeOfTheLedger(signs);
         }
     }
 
-    /** A starved host also holds messages up in its kernel, while this thread idles. But a node that is late for long has a slow link. */
-    private boolean isPressed(Signs signs) {
-        return busyShare > (mode == Mode.RESTING ? CALM_SHARE : STARVED_SHARE)
-                || (signs.isLate && (signs.isNeeded || sweptMillis - lastStrainMillis < NEEDED_MILLIS));
-    }
-
-    private boolean isShortOfProcessor(Signs signs) {
-        return isStarved(signs) || signs.isOutrun || holdingUpMillis == SLOW_MILLIS;
-    }
-
-    private boolean isStarved(Signs signs) {
-        return strainedMillis >= STRAINED_MILLIS && signs.isLate;
-    }
-
     /** Shedding is what makes it calm, so each return that fails puts the next one off for longer. */
     private void begin(Signs signs) {
-        boolean hasJustReturned = sweptMillis - returnedMillis < LONGEST_CALM_MILLIS;
-        wantedCalmMillis = hasJustReturned ? Math.min(4 * wantedCalmMillis, LONGEST_CALM_MILLIS) : STUCK_MILLIS;
+        boolean hasJustReturned = sweptMillis - returnedMillis < NEEDED_MILLIS;
+        wantedCalmMillis = hasJustReturned ? Math.min(2 * wantedCalmMillis, NEEDED_MILLIS) : STUCK_MILLIS;
         calmMillis = 0;
-        begunMillis = sweptMillis;
         mode = modeOfTheLedger(signs);
     }
 
+    /** Every ledger that lags makes certificates wait for a slower one, so it is given all the time that the vote leaves. */
     private Mode modeOfTheLedger(Signs signs) {
         long unpressedMillis = sweptMillis - pressedMillis;
-        boolean couldHelp = !signs.mayShed && signs.isLevel && unpressedMillis > 0;
-        if (signs.lacksMajority || couldHelp || (mode == Mode.EXECUTING && isStillOfUse(signs))) {
+        boolean isWanted = sweptMillis - lackedMajorityMillis < NEEDED_MILLIS;
+        boolean shouldRest =
+                signs.mayRest && !isRestUsedUp && unpressedMillis < (signs.isNeeded ? SLOW_MILLIS : LATE_MILLIS);
+        if (signs.lacksMajority || (signs.isLevel && (isWanted || !shouldRest))) {
             return Mode.EXECUTING;
         }
-        // With no seat to spare, a step that is too much for it holds up everybody.
-        if (!signs.mayRest
-                || isRestUsedUp
-                || Math.min(unpressedMillis, sweptMillis - begunMillis)
-                        >= (signs.isNeeded ? LONGEST_CALM_MILLIS : NEEDED_MILLIS)) {
-            return Mode.CATCHING_UP;
+        if (shouldRest) {
+            return Mode.RESTING;
         }
-        return unpressedMillis < (signs.isNeeded ? STUCK_MILLIS : LATE_MILLIS) ? Mode.RESTING : Mode.FOLLOWING;
-    }
-
-    /** A ledger that the others have left behind adds to no majority. */
-    private boolean isStillOfUse(Signs signs) {
-        return signs.isLevel && (!isStarved(signs) || sweptMillis - lackedMajorityMillis < NEEDED_MILLIS);
+        // With no seat to spare, a step that is too much for it holds up everybody.
+        boolean hasTimeToSpare = unpressedMillis >= (signs.isNeeded ? 3 : 1) * NEEDED_MILLIS;
+        return hasTimeToSpare || !signs.mayRest || isRestUsedUp ? Mode.CATCHING_UP : Mode.FOLLOWING;
     }
 }

@@ -92,6 +92,14 @@ class PacerTest {
     }
 
     @Test
+    void aNodeWhoseLedgerLagsCountsAsLateOnlyWhileNoSeatIsSpare() {
+        assertThat(lateMillisAfterRounds(0, SEATS, true)).isZero();
+        assertThat(lateMillisAfterRounds(12, node.roster.supermajority(), false))
+                .isZero();
+        assertThat(lateMillisAfterRounds(24, node.roster.supermajority(), true)).isGreaterThan(tempo.roundMillis());
+    }
+
+    @Test
     void itReportsWhichSeatItsEventWaitedFor() {
         int last = node.roster.supermajority() - 1;
         read(0, last, 0);
@@ -103,6 +111,16 @@ class PacerTest {
         pacer.made(new Slot(0, 1, 0));
 
         assertThat(node.counters.spans().awaitedMillisBySeat()).containsExactly(Map.entry(last, 70L));
+    }
+
+    private double lateMillisAfterRounds(long first, int creators, boolean isCountersigning) {
+        for (long round = first; round < first + 12; round++) {
+            read(round, creators, node.nowMillis());
+            pacer.pushed(round);
+            pacer.sweep(0, isCountersigning, 0, 0);
+            node.pass(pace.eventMillis());
+        }
+        return tempo.lateMillis();
     }
 
     private boolean isDue() {

@@ -14,9 +14,6 @@ class VotingOnlyTest {
     private double busyShare = 0.3;
     private boolean mayShed = true;
     private boolean isLate;
-    private boolean isOutrun;
-    private boolean isNeeded;
-    private boolean isCountersigning;
     private boolean isLevel = true;
     private boolean lacksMajority;
 
@@ -42,6 +39,13 @@ class VotingOnlyTest {
     }
 
     @Test
+    void norIsALedgerThatLags() {
+        isLevel = false;
+
+        assertThat(modesIn(60_000)).containsOnly(Mode.FULL);
+    }
+
+    @Test
     void norIsOneLongPause() {
         isLate = true;
         nowMillis += 3_000;
@@ -54,20 +58,9 @@ class VotingOnlyTest {
     @Test
     void nobodyShedsWithoutLedgersToSpare() {
         mayShed = false;
-        isOutrun = true;
         starve();
 
         assertThat(modesIn(60_000)).containsOnly(Mode.FULL);
-    }
-
-    @Test
-    void aNodeWhoseLedgerComesLastShedsOnlyWhileNoSeatIsSpare() {
-        isCountersigning = true;
-        assertThat(modesIn(10_000)).containsOnly(Mode.FULL);
-
-        isNeeded = true;
-        assertThat(modesIn(900)).containsOnly(Mode.FULL);
-        assertThat(modesIn(200)).contains(Mode.FOLLOWING);
     }
 
     @Test
@@ -86,7 +79,7 @@ class VotingOnlyTest {
 
     @Test
     void eachReturnThatFailsPutsTheNextOff() {
-        for (long expected : new long[] {2_000, 8_000, 30_000, 30_000}) {
+        for (long expected : new long[] {2_000, 4_000, 8_000, 10_000}) {
             starve();
             relieve();
             assertThat(millisUntilFull()).isEqualTo(expected);
@@ -107,13 +100,13 @@ class VotingOnlyTest {
     }
 
     @Test
-    void itDoesNotWaitForThatOnceFewLedgersAreLevel() {
+    void aThreadThatIsBusyButOnTimeLeavesALevelLedgerToExecute() {
         starve();
         relieve();
-        assertThat(modesIn(1_000)).doesNotContain(Mode.EXECUTING);
+        busyShare = 0.8;
+        modesIn(400);
 
-        mayShed = false;
-        assertThat(modesIn(500)).containsOnly(Mode.EXECUTING);
+        assertThat(modesIn(60_000)).containsOnly(Mode.EXECUTING);
     }
 
     @Test
@@ -156,9 +149,6 @@ class VotingOnlyTest {
     }
 
     private void sweep() {
-        votingOnly.sweep(
-                nowMillis,
-                new VotingOnly.Signs(
-                        mayShed, isLate, isOutrun, isNeeded, isCountersigning, isLevel, lacksMajority, true));
+        votingOnly.sweep(nowMillis, new VotingOnly.Signs(mayShed, isLate, false, isLevel, lacksMajority, true));
     }
 }
