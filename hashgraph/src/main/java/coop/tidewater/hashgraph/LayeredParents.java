@@ -3,10 +3,10 @@ package coop.tidewater.hashgraph;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.event.EventRef;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -112,33 +112,24 @@ public final class LayeredParents extends AbstractList<EventRef> {
 
     @Override
     public Iterator<EventRef> iterator() {
-        return new Iterator<>() {
-            private int place;
-            private int word = -1;
-            private long bits;
+        return Arrays.asList(spelledOut()).iterator();
+    }
 
-            @Override
-            public boolean hasNext() {
-                return place < size;
+    /** Layer by layer, since to find each parent's layer would take several times as long. */
+    private EventRef[] spelledOut() {
+        var parents = new EventRef[size];
+        for (int layer = 0; layer < layers.size(); layer++) {
+            BitSet some = layers.get(layer).creators();
+            for (int from = some.nextSetBit(0); from >= 0; ) {
+                int to = some.nextClearBit(from);
+                System.arraycopy(namesByLayer[layer], from, parents, countBelow(from), to - from);
+                from = some.nextSetBit(to);
             }
-
-            @Override
-            public EventRef next() {
-                if (place == size) {
-                    throw new NoSuchElementException();
-                }
-                return parentBy(place++ == 0 && self >= 0 ? self : nextOtherCreator());
-            }
-
-            private int nextOtherCreator() {
-                while (bits == 0) {
-                    word++;
-                    bits = creators[word] & ~(Math.floorDiv(self, Long.SIZE) == word ? 1L << self : 0);
-                }
-                int creator = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-                bits &= bits - 1;
-                return creator;
-            }
-        };
+        }
+        if (self >= 0) {
+            System.arraycopy(parents, 0, parents, 1, countBelow(self));
+            parents[0] = parentBy(self);
+        }
+        return parents;
     }
 }

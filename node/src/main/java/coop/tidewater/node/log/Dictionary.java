@@ -28,6 +28,8 @@ final class Dictionary {
     /** A parent that is no longer found is spelled out again. So is one whose fork was mentioned after it. */
     private static final int REMEMBERED_ROUNDS = 16;
 
+    private record Placed(int place, EventRef parent) {}
+
     /** By round and creator. It is asked a million times a second, so it is no hash table. */
     private final @Nullable EventRef[][] mentioned = new EventRef[REMEMBERED_ROUNDS][0];
 
@@ -67,7 +69,7 @@ final class Dictionary {
     private void writeParents(List<EventRef> parents, long round, Encoder out) {
         @Nullable EventRef[] before = rowOf(round - 1);
         var bits = new byte[Math.ceilDiv(before.length, Byte.SIZE)];
-        var others = new ArrayList<Integer>();
+        var others = new ArrayList<Placed>();
         int place = 0;
         int highest = -1;
         for (EventRef parent : parents) {
@@ -77,13 +79,13 @@ final class Dictionary {
                 bits[creator / Byte.SIZE] |= (byte) (1 << (creator % Byte.SIZE));
                 highest = creator;
             } else {
-                others.add(place);
+                others.add(new Placed(place, parent));
             }
             place++;
         }
         out.bytes(bits).varint(others.size());
-        for (int other : others) {
-            writeParent(parents.get(other), round, out.varint(other));
+        for (Placed other : others) {
+            writeParent(other.parent, round, out.varint(other.place));
         }
     }
 
