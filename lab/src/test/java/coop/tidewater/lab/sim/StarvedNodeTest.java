@@ -13,6 +13,7 @@ import coop.tidewater.replica.host.Counters.Mark;
 import coop.tidewater.replica.host.Mode;
 import coop.tidewater.replica.host.Progress;
 import coop.tidewater.replica.wire.Message;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class StarvedNodeTest {
     private static final int NODES = 13;
     private static final int STARVED = NODES - 1;
-    private static final List<Integer> FOUR = List.of(9, 10, 11, STARVED);
+    private static final List<Integer> TWO = List.of(11, STARVED);
 
     private static final Conditions LATE = Conditions.TARGET.withDelay(Micros.ofMillis(300));
 
@@ -48,11 +49,12 @@ class StarvedNodeTest {
         assertThat(at(13).checked).isGreaterThan(at(8.9).checked);
     }
 
-    /** Three others withhold their shares, which leaves six. */
+    /** Four others withhold their shares and one ledger is held, which leaves six. */
     @Test
     void theyExecuteAgainWhenLiarsLeaveABlockWithoutAMajority() {
-        Script script = starving(script(), FOUR, 3, 11)
-                .during(7, 11, new SimFault.Lie(List.of(0, 1, 2), "withholding shares", _ -> new Withholder()));
+        Script script = starving(script(), TWO, 3, 11)
+                .during(7, 11, new SlowLedger(List.of(4), Micros.ofSeconds(4)))
+                .during(7, 11, new SimFault.Lie(List.of(0, 1, 2, 3), "withholding shares", _ -> new Withholder()));
 
         Result result = looking(script, 6.9, 9.5, 10.9).run(11);
 
@@ -74,10 +76,26 @@ class StarvedNodeTest {
         assertThat(result.counts().of(Mark.SWEEPS_VOTING_ONLY)).isZero();
     }
 
+    /** All threads are full, and one pair after another is late for a while. Their ledgers are level again by the next pair's turn. */
+    @Test
+    void inAnOverloadOfAllTheStateDoesNotSpread() {
+        Script script = straining(script(), IntStream.range(0, NODES).boxed().toList(), 3, 15);
+        for (int pair = 0; pair < 3; pair++) {
+            script.during(3 + 4 * pair, 5 + 4 * pair, new SimFault.PoorLink(List.of(2 * pair, 2 * pair + 1), LATE));
+        }
+        var seconds = new ArrayList<RunRecorder.Second>();
+
+        Result result = script.run(15, seconds::add);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.counts().of(Mark.SWEEPS_VOTING_ONLY)).isPositive();
+        assertThat(seconds.subList(3, 15)).allMatch(second -> second.answering() >= NODES - 2);
+    }
+
     @Test
     void everyReceiptOutlastsALossOfPowerWhileTheirCountersignaturesAreNeeded() {
-        Script script = starving(script(), FOUR, 3, 9)
-                .during(7, 10, new SimFault.Lie(List.of(0, 1), "withholding shares", _ -> new Withholder()))
+        Script script = starving(script(), TWO, 3, 9)
+                .during(7, 10, new SimFault.Lie(List.of(0, 1, 2, 3), "withholding shares", _ -> new Withholder()))
                 .during(9, 10, new Crash(IntStream.range(0, NODES).boxed().toList(), true));
 
         Result result = looking(script, 7, 8.9).run(11);
@@ -104,6 +122,10 @@ class StarvedNodeTest {
     /** Their echoes are late, and their threads are said to be full. */
     private static Script starving(Script script, List<Integer> nodes, double fromSeconds, double untilSeconds) {
         script.during(fromSeconds, untilSeconds, new SimFault.PoorLink(nodes, LATE));
+        return straining(script, nodes, fromSeconds, untilSeconds);
+    }
+
+    private static Script straining(Script script, List<Integer> nodes, double fromSeconds, double untilSeconds) {
         var strain = new Moment(world -> world.machines(nodes).stream()
                 .flatMap(machine -> machine.process().stream())
                 .forEach(node -> node.replica().wasBusy(1, Tuning.LATE_MILLIS)));

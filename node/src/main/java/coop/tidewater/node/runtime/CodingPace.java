@@ -12,6 +12,10 @@ public final class CodingPace {
     private static final int PEAK_POSITIONS_PER_SECOND = 25_000;
     private static final double PEAK_SHARE = 0.08;
     private static final double CALM_SHARE = 0.3;
+
+    /** While the node is short of time. Its niceness does not hold against another process, and some coding must go on. */
+    private static final double PRESSED_SHARE = 0.02;
+
     private static final double NANOS_PER_SECOND = 1e9;
     private static final double SAVED_NANOS = 2e8;
     private static final long NAP_NANOS = 20_000_000;
@@ -25,6 +29,7 @@ public final class CodingPace {
     private static final ThreadLocal<Long> CHARGED_NANOS = ThreadLocal.withInitial(() -> 0L);
     private final TokenBucket nanos = new TokenBucket();
     private double share = CALM_SHARE;
+    private volatile boolean isPressed;
     private long lastPosition = Long.MAX_VALUE;
     private long calmMillis = Long.MIN_VALUE;
     private long lastMillis;
@@ -32,6 +37,10 @@ public final class CodingPace {
     public CodingPace(Platform platform) {
         this.platform = platform;
         this.clock = platform.clock();
+    }
+
+    public void yields(boolean isNodeShortOfTime) {
+        isPressed = isNodeShortOfTime;
     }
 
     /** Whether new history may wait. It does so for {@link Sealing#MAX_OPEN} periods at most: some 6 GB at 300 seats. */
@@ -62,6 +71,6 @@ public final class CodingPace {
 
     private synchronized double spend(long used) {
         nanos.spend(used);
-        return nanos.refill(clock.nowMillis(), share * NANOS_PER_SECOND, SAVED_NANOS);
+        return nanos.refill(clock.nowMillis(), (isPressed ? PRESSED_SHARE : share) * NANOS_PER_SECOND, SAVED_NANOS);
     }
 }

@@ -106,6 +106,7 @@ public final class HistoryKeeper implements HistoryEffects {
     }
 
     private void tickIfDue(Replica replica) {
+        pace.yields(replica.isShortOfTime());
         if (clock.nowMillis() < tickMillis) {
             if (tickMillis == Long.MAX_VALUE
                     && clock.nowMillis() - tickBeganMillis > Lifecycle.STALLED_AFTER.toMillis()) {

@@ -21,6 +21,7 @@ public final class VotingOnly {
      * What a sweep shows.
      *
      * @param mayShed whether it has served since its start, and few other ledgers lag
+     * @param areTooMany whether more nodes are voting only than the network can spare
      * @param isLate whether its graph or its events are rounds behind most others'
      * @param isNeeded whether no seat is spare
      * @param isLevel whether its ledger is within a few blocks of its peers'
@@ -29,6 +30,7 @@ public final class VotingOnly {
      */
     public record Signs(
             boolean mayShed,
+            boolean areTooMany,
             boolean isLate,
             boolean isNeeded,
             boolean isLevel,
@@ -46,7 +48,7 @@ public final class VotingOnly {
 
     private long wantedCalmMillis = STUCK_MILLIS;
 
-    /** By how much the ledger has rested more than it has worked. The event log is trimmed only behind it. */
+    /** By how much longer the ledger has been held back than not. The event log is trimmed only behind it. */
     private long restedMillis;
 
     private boolean isRestUsedUp;
@@ -75,7 +77,7 @@ public final class VotingOnly {
         lastStrainMillis = strainedMillis > 0 ? nowMillis : lastStrainMillis;
         // A starved host also holds messages up in its kernel, while this thread idles. But not for long.
         pressedMillis = signs.isLate && nowMillis - lastStrainMillis < STUCK_MILLIS ? nowMillis : pressedMillis;
-        restedMillis = Math.max(0, restedMillis + (mode == Mode.RESTING ? millis : -millis));
+        restedMillis = Math.max(0, restedMillis + (mode == Mode.RESTING || mode == Mode.FOLLOWING ? millis : -millis));
         isRestUsedUp = restedMillis > (isRestUsedUp ? LONGEST_REST_MILLIS / 2 : LONGEST_REST_MILLIS);
         // A collection is no sign that it has no room for more, unless they come often.
         boolean isCalm = signs.isLevel && busyShare < CALM_SHARE;
@@ -84,7 +86,7 @@ public final class VotingOnly {
             if (signs.mayShed && signs.isLate && strainedMillis >= STRAINED_MILLIS) {
                 begin(signs);
             }
-        } else if (calmMillis >= wantedCalmMillis) {
+        } else if (calmMillis >= wantedCalmMillis || (signs.areTooMany && mode != Mode.RESTING)) {
             mode = Mode.FULL;
             returnedMillis = nowMillis;
         } else {

@@ -13,6 +13,7 @@ class VotingOnlyTest {
     private long nowMillis;
     private double busyShare = 0.3;
     private boolean mayShed = true;
+    private boolean areTooMany;
     private boolean isLate;
     private boolean isLevel = true;
     private boolean lacksMajority;
@@ -61,6 +62,18 @@ class VotingOnlyTest {
         starve();
 
         assertThat(modesIn(60_000)).containsOnly(Mode.FULL);
+    }
+
+    @Test
+    void whereTooManyHaveBegunAllButThoseWhoAreLateEnd() {
+        starve();
+        mayShed = false;
+        areTooMany = true;
+        assertThat(modesIn(5_000)).containsOnly(Mode.RESTING);
+
+        isLate = false;
+        modesIn(500);
+        assertThat(votingOnly.mode()).isEqualTo(Mode.FULL);
     }
 
     @Test
@@ -149,6 +162,7 @@ class VotingOnlyTest {
     }
 
     private void sweep() {
-        votingOnly.sweep(nowMillis, new VotingOnly.Signs(mayShed, isLate, false, isLevel, lacksMajority, true));
+        votingOnly.sweep(
+                nowMillis, new VotingOnly.Signs(mayShed, areTooMany, isLate, false, isLevel, lacksMajority, true));
     }
 }
