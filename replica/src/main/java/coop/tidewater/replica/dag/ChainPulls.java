@@ -32,15 +32,22 @@ final class ChainPulls {
     private final Peers peers;
     private final Clock clock;
     private final Predicate<Peer> isInTheGraph;
+    private final Predicate<Peer> isGone;
     private final BiConsumer<Peer, EventRequest> ask;
     private final Map<Integer, Asked> byCreator = new HashMap<>();
     private long arrivedMillis;
 
     /** @param isInTheGraph whether a peer has lately made an event, and so holds the others' */
-    ChainPulls(Peers peers, Clock clock, Predicate<Peer> isInTheGraph, BiConsumer<Peer, EventRequest> ask) {
+    ChainPulls(
+            Peers peers,
+            Clock clock,
+            Predicate<Peer> isInTheGraph,
+            Predicate<Peer> isGone,
+            BiConsumer<Peer, EventRequest> ask) {
         this.peers = peers;
         this.clock = clock;
         this.isInTheGraph = isInTheGraph;
+        this.isGone = isGone;
         this.ask = ask;
     }
 
@@ -86,7 +93,9 @@ final class ChainPulls {
                 && peers.choose(
                                 peers.seated(),
                                 2,
-                                isInTheGraph.or(peer -> missing.holders.get(peer.id)),
+                                isInTheGraph
+                                        .or(peer -> missing.holders.get(peer.id))
+                                        .and(isGone.negate()),
                                 Peer::roundTripMillis)
                         instanceof Peer holder) {
             long backMillis = clock.nowMillis() + 2 * holder.roundTripMillis();

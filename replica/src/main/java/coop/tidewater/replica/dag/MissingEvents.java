@@ -82,6 +82,7 @@ final class MissingEvents {
     private final long[] proofMillis;
 
     private int knownForkers;
+    private boolean wasAwaited;
 
     /** @param needsAPermit whether an event would be a second in its slot, and no honest node is known to back it */
     MissingEvents(
@@ -116,7 +117,10 @@ final class MissingEvents {
                 peers,
                 clock);
         fetcher.keepTo(budget);
-        this.chains = new ChainPulls(peers, clock, peer -> buffered.hasAnyBy(roster.creatorOf(peer.id)), this::ask);
+        Predicate<Peer> isGone = peer -> peers.quorum().isGone(roster.creatorOf(peer.id));
+        fetcher.askLast(isGone);
+        this.chains =
+                new ChainPulls(peers, clock, peer -> buffered.hasAnyBy(roster.creatorOf(peer.id)), isGone, this::ask);
     }
 
     void need(EventRequest request, BufferedEvent dependent, boolean isOnItsWay) {
@@ -413,6 +417,10 @@ final class MissingEvents {
         if (knownForkers < tips.forkerCount()) {
             takeHoldersBack();
         }
+        if (peers.quorum().isAwaited() && !wasAwaited) {
+            fetcher.reviewLastResorts();
+        }
+        wasAwaited = peers.quorum().isAwaited();
         for (MissingEvent missing : rota.next()) {
             counters.add(Mark.WAITS_REVIEWED);
             BufferedEvent copy = copyOf(missing);

@@ -139,6 +139,7 @@ public final class Fetcher<K> {
     private final SequencedSet<Source> freed = new LinkedHashSet<>();
 
     private Budget budget = Budget.UNLIMITED;
+    private Predicate<Peer> isLastResort = _ -> false;
     private long requestsMade;
     private long turnsGiven;
 
@@ -171,6 +172,22 @@ public final class Fetcher<K> {
 
     public void keepTo(Budget limit) {
         budget = limit;
+    }
+
+    /** Those are asked only for what nobody else holds. */
+    public void askLast(Predicate<Peer> unlikely) {
+        isLastResort = unlikely;
+    }
+
+    /** What was asked of a peer that has since become a last resort is asked again. */
+    public void reviewLastResorts() {
+        schedule.stream()
+                .filter(request -> request.asked != null && isLastResort.test(request.asked.peer))
+                .toList()
+                .forEach(request -> {
+                    release(request);
+                    reschedule(request, 0);
+                });
     }
 
     /** Begins to ask after this delay, unless the item is wanted already. */
@@ -338,7 +355,8 @@ public final class Fetcher<K> {
     /** Returns how long to wait. Suspects are asked only for what nobody else holds, and anyone for what nobody does. */
     private long tryAgain(Request request) {
         Predicate<Peer> holders = holdersOf.apply(request.item);
-        for (Predicate<Peer> isFit : List.of(holders.and(peer -> !isSuspect(peer)), holders)) {
+        Predicate<Peer> likely = holders.and(isLastResort.negate());
+        for (Predicate<Peer> isFit : List.of(likely.and(peer -> !isSuspect(peer)), likely, holders)) {
             Peer free = peers.choose(among.get(), isFit.and(this::hasRoom), this::cost);
             if (free != null) {
                 return ask(free, request);

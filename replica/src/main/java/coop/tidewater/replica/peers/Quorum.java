@@ -54,6 +54,9 @@ public final class Quorum {
     private int countBeyondNewest;
     private long newestAgeMillis;
 
+    /** Since any creator's event was news. A node that is merely slow to read always has some. */
+    private long quietMillis;
+
     /** The voters besides this node that have joined the newest round. */
     private int joinedOthers;
 
@@ -80,6 +83,7 @@ public final class Quorum {
     public void arrived(EventRef event) {
         long before = arrivedRounds[event.creator()];
         arrivedRounds[event.creator()] = Math.max(before, event.round());
+        quietMillis = event.round() > before ? 0 : quietMillis;
         if (before <= newestRound && event.round() > newestRound && ++countBeyondNewest > roster.tolerated()) {
             long[] rounds = arrivedRounds.clone();
             Arrays.sort(rounds);
@@ -108,6 +112,7 @@ public final class Quorum {
         stillMillis = peersRound > certifiedRound ? 0 : stillMillis + SWEEP_MILLIS;
         certifiedRound = peersRound;
         newestAgeMillis += SWEEP_MILLIS;
+        quietMillis += SWEEP_MILLIS;
         for (int creator = 0; creator < roster.size(); creator++) {
             unheeded.set(creator, !isHeeded.test(creator));
         }
@@ -143,9 +148,11 @@ public final class Quorum {
         return creator >= 0 && voters.get(creator);
     }
 
-    /** Whether the creator has lost its link, or has made nothing since a round waited in vain for it. */
+    /** Whether the creator has lost its link, or has made nothing since a round was overdue. */
     public boolean isGone(int creator) {
-        return creator != self && (!linkedCreators.get(creator) || arrivedRounds[creator] < overdueRound);
+        return creator != self
+                && (!linkedCreators.get(creator)
+                        || arrivedRounds[creator] < (isOverdue() ? newestRound : overdueRound));
     }
 
     /** With this node, if it is one. */
@@ -164,7 +171,7 @@ public final class Quorum {
     }
 
     private boolean isOverdue() {
-        return newestAgeMillis > (isBehindASlowLink() ? LATE_MILLIS : OVERDUE_MILLIS);
+        return quietMillis >= OVERDUE_MILLIS || newestAgeMillis > (isBehindASlowLink() ? LATE_MILLIS : OVERDUE_MILLIS);
     }
 
     /** A slow round is no call for a node that is starting: it would take seconds to help, and its pulls would slow the voters. */
@@ -212,8 +219,8 @@ public final class Quorum {
     }
 
     /**
-     * How long peers may certify nothing before this node takes them to be waiting for it. Only links are proof: a full link also
-     * makes voters seem few. With too few links for any round, the fault may well be in its own.
+     * How long peers may certify nothing before this node takes them to be waiting for it. A backlog of inputs also
+     * makes voters seem few, so only links and silence are proof. With too few links for any round, the fault may well be in its own.
      */
     public int patienceMillis() {
         int seats = linked.size() + 1;
@@ -224,7 +231,7 @@ public final class Quorum {
             return isDeaf() || areOthersTooFew() ? STUCK_MILLIS : STALL_MILLIS;
         }
         if (!isDeaf() && areOthersTooFew()) {
-            return LATE_MILLIS;
+            return quietMillis >= OVERDUE_MILLIS ? 0 : LATE_MILLIS;
         }
         return isAmple(isDeaf() ? seats : timelyOthers() + 1) ? STUCK_MILLIS : MOVING_MILLIS;
     }

@@ -102,7 +102,10 @@ class QuorumTest {
         roundsBy(0, SEATS, 5);
 
         IntStream.range(1, SEATS / 2).forEach(creator -> quorum.arrived(eventOf(creator, round + 5)));
-        sweepFor(LATE_MILLIS);
+        for (int creator = SEATS / 2; creator < SEATS / 2 + LATE_MILLIS / SWEEP_MILLIS; creator++) {
+            quorum.arrived(eventOf(creator, round + 1));
+            sweepFor(SWEEP_MILLIS);
+        }
         assertThat(quorum.isNeeded()).isFalse();
 
         sweepFor(SWEEP_MILLIS);
