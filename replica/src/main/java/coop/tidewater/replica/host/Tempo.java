@@ -9,13 +9,12 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long a round should last. Each node wants the longest of five times, and all go by the middle of what their peers want:
+ * How long a round should last. Each node wants the longest of four times, and all go by the middle of what their peers want:
  *
  * <ul>
  *   <li>what events take to come, or the votes split;
  *   <li>what keeps its own replica's queue short;
  *   <li>what leaves it the processor time to take its clients' actions;
- *   <li>what keeps the slowest voters in the graph, since one that has left needs seconds to come back when others die;
  *   <li>what leaves a supermajority the processor time to keep their ledgers up with the order.
  * </ul>
  *
@@ -29,11 +28,6 @@ public final class Tempo {
     private static final double SLOWING_PER_SECOND = 5;
 
     private static final double QUICKENING_PER_SECOND = 0.5;
-
-    /** Together these settle where a straggler is seen a twentieth of the time. */
-    private static final double MILLIS_PER_SWEEP_WITH_STRAGGLERS = 5;
-
-    private static final double MILLIS_PER_SWEEP_WITHOUT = -0.25;
 
     /** So few events in the whole network cost too little to be worth saving. */
     private static final double FEW_EVENTS_PER_SECOND = 1_500;
@@ -72,7 +66,6 @@ public final class Tempo {
     private double slowestMillis = 1;
     private double easyMillis = 1;
     private double agreedMillis;
-    private double gatheringMillis;
     private double slack = MAX_SLACK;
 
     public void keep(Pace pace, int rosterSize) {
@@ -87,14 +80,6 @@ public final class Tempo {
         double perSecond = share > EASY_SHARE ? SLOWING_PER_SECOND : QUICKENING_PER_SECOND;
         double factor = Math.exp(perSecond * (share - EASY_SHARE) * forMillis / 1000);
         easyMillis = Math.clamp(easyMillis * factor, quickestMillis, slowestMillis);
-    }
-
-    /** To be told in each sweep. Byzantine nodes can feign to straggle, and then have the slowest pace that a busy network has. */
-    public void sawStragglers(boolean areAny) {
-        double nextMillis = areAny
-                ? Math.max(gatheringMillis, agreedMillis) + MILLIS_PER_SWEEP_WITH_STRAGGLERS
-                : gatheringMillis + MILLIS_PER_SWEEP_WITHOUT;
-        gatheringMillis = Math.clamp(nextMillis, 0, slowestMillis);
     }
 
     public void sawElection(boolean wasLate) {
@@ -146,7 +131,7 @@ public final class Tempo {
 
     /** What this node tells its peers. */
     public long wishMillis() {
-        return Math.round(Math.max(reachMillis.get(), Math.max(gatheringMillis, relievingMillis())));
+        return Math.round(Math.max(reachMillis.get(), relievingMillis()));
     }
 
     private double relievingMillis() {

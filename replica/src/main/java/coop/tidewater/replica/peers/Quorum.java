@@ -6,9 +6,7 @@ import static coop.tidewater.replica.Tuning.MOVING_MILLIS;
 import static coop.tidewater.replica.Tuning.NEEDED_MILLIS;
 import static coop.tidewater.replica.Tuning.OVERDUE_MILLIS;
 import static coop.tidewater.replica.Tuning.SEATS_PER_SPARE;
-import static coop.tidewater.replica.Tuning.SEATS_PER_STRAGGLER;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
-import static coop.tidewater.replica.Tuning.STRAGGLING_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static coop.tidewater.replica.Tuning.TIMELY_ROUNDS;
@@ -41,9 +39,6 @@ public final class Quorum {
     private final long[] arrivedRounds;
     private final long[] admittedRounds;
 
-    /** By creator, for how long it has been linked and several rounds behind, after it had voted on that link. */
-    private final long[] behindMillis;
-
     private final BitSet unheeded = new BitSet();
     private final BitSet linkedCreators = new BitSet();
     private final BitSet voters = new BitSet();
@@ -68,7 +63,6 @@ public final class Quorum {
     private long certifiedRound = -1;
     private long stillMillis;
     private long neededMillis;
-    private int stragglers;
     private boolean hasVoted = true;
 
     /**
@@ -83,7 +77,6 @@ public final class Quorum {
         arrivedRounds = new long[roster.size()];
         Arrays.fill(arrivedRounds, -1);
         admittedRounds = arrivedRounds.clone();
-        behindMillis = new long[roster.size()];
     }
 
     /** The event is well signed. */
@@ -124,7 +117,6 @@ public final class Quorum {
             unheeded.set(creator, !isHeeded.test(creator));
         }
         count();
-        countStragglers();
         // Seats join an epoch one by one.
         boolean hasBeenNeeded = hasVoted && newestRound > FRESH_ROUNDS && areOthersTooFew();
         neededMillis = hasBeenNeeded ? NEEDED_MILLIS : Math.max(0, neededMillis - SWEEP_MILLIS);
@@ -149,24 +141,6 @@ public final class Quorum {
         if (self >= 0 && rounds[self] >= lately) {
             voters.set(self);
         }
-    }
-
-    private void countStragglers() {
-        stragglers = 0;
-        for (Peer peer : linked) {
-            int creator = roster.creatorOf(peer.id);
-            boolean isBehind = peer.hasPushed && arrivedRounds[creator] < newestRound - TIMELY_ROUNDS;
-            behindMillis[creator] = isBehind ? behindMillis[creator] + SWEEP_MILLIS : 0;
-            stragglers += isBehind && peer.wantsPushes && behindMillis[creator] <= STRAGGLING_MILLIS ? 1 : 0;
-        }
-    }
-
-    /**
-     * Whether a few voters are falling out of the graph, and longer rounds may keep them in. Many at once have met a fault, which no
-     * pace mends.
-     */
-    public boolean hasStragglers() {
-        return stragglers > 0 && stragglers <= roster.size() / SEATS_PER_STRAGGLER;
     }
 
     public boolean isVoter(int peer) {

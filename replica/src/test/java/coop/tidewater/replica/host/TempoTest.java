@@ -5,7 +5,6 @@ import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,19 +25,6 @@ class TempoTest {
 
         tempo.wasBusy(0.2, 10_000);
         assertThat(tempo.wishMillis()).isEqualTo(usualMillis);
-    }
-
-    @Test
-    void soDoStragglersButNeverBeyondThatAndNotAmongFewNodes() {
-        Tempo many = amongNodes(300);
-        Tempo few = amongNodes(31);
-
-        IntStream.range(0, 100).forEach(_ -> List.of(many, few).forEach(tempo -> tempo.sawStragglers(true)));
-        assertThat(many.wishMillis()).isEqualTo(200);
-        assertThat(few.wishMillis()).isEqualTo(Pace.usualEventMillis(31));
-
-        IntStream.range(0, 600).forEach(_ -> many.sawStragglers(false));
-        assertThat(many.wishMillis()).isEqualTo(Pace.usualEventMillis(300));
     }
 
     @Test

@@ -4,7 +4,6 @@ import static coop.tidewater.replica.Tuning.LATE_MILLIS;
 import static coop.tidewater.replica.Tuning.NEEDED_MILLIS;
 import static coop.tidewater.replica.Tuning.OVERDUE_MILLIS;
 import static coop.tidewater.replica.Tuning.STALL_MILLIS;
-import static coop.tidewater.replica.Tuning.STRAGGLING_MILLIS;
 import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -138,29 +137,6 @@ class QuorumTest {
 
         sweepFor(SWEEP_MILLIS);
         assertThat(quorum.isAwaited()).isTrue();
-    }
-
-    @Test
-    void aFewThatFallBehindAreStragglersForAWhile() {
-        node.peers.seated().forEach(peer -> peer.pushed(0));
-        roundsBy(0, SEATS, 5);
-        assertThat(quorum.hasStragglers()).isFalse();
-
-        roundsBy(0, SEATS - 1, 5);
-        assertThat(quorum.hasStragglers()).isTrue();
-
-        roundsBy(0, SEATS - 1, STRAGGLING_MILLIS / SWEEP_MILLIS);
-        assertThat(quorum.hasStragglers()).isFalse();
-    }
-
-    @Test
-    void butNotThoseThatHaveYetToVoteNorAFifthAtOnce() {
-        roundsBy(0, SEATS - 1, 5);
-        assertThat(quorum.hasStragglers()).isFalse();
-
-        node.peers.seated().forEach(peer -> peer.pushed(0));
-        roundsBy(0, SEATS - SEATS / 5, 5);
-        assertThat(quorum.hasStragglers()).isFalse();
     }
 
     /** Each takes a sweep. */
