@@ -76,6 +76,7 @@ final class Epochs {
         Epoch epoch = begin(sawItEnd && ended.guard.wasOpenBy(last.round()));
         // The ended epoch's proofs of forks may not have been ordered.
         epoch.forks.inheritFrom(ended.forks);
+        epoch.gossip.inheritFrom(ended.gossip);
         epoch.vouching.inheritFrom(ended.vouching);
         epoch.backdating.inheritFrom(ended.backdating);
         early.handOver(epoch::receive);

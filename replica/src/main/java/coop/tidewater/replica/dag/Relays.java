@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +36,16 @@ final class Relays {
         leases = Stream.<Map<Integer, Long>>generate(LinkedHashMap::new)
                 .limit(rosterSize)
                 .toList();
+    }
+
+    /** Or an epoch's first and fullest rounds would wait for pulls, until all had been asked for again. */
+    void inheritFrom(Relays earlier, IntUnaryOperator newPlaces) {
+        for (int creator = 0; creator < earlier.leases.size(); creator++) {
+            int heir = newPlaces.applyAsInt(creator);
+            if (heir >= 0) {
+                earlier.leases.get(creator).keySet().forEach(peer -> lease(heir, peer));
+            }
+        }
     }
 
     /** The creator itself has sent an event, new or not. */

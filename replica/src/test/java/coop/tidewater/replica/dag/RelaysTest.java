@@ -25,6 +25,20 @@ class RelaysTest {
         assertThat(relays.shouldAskAfter(inRound(13))).isTrue();
     }
 
+    @Test
+    void aRelayOutlivesItsEpoch() {
+        relays.lease(1, 2);
+        relays.lease(3, 2);
+        var next = new Relays(3, node);
+
+        next.inheritFrom(relays, creator -> creator == 3 ? 2 : -1);
+
+        assertThat(next.listenersOf(1)).isEmpty();
+        assertThat(next.listenersOf(2)).containsExactly(2);
+        node.pass(SLOW_MILLIS + 1);
+        assertThat(next.listenersOf(2)).isEmpty();
+    }
+
     private static EventRef inRound(long round) {
         return new EventRef(new Slot(1, round, 0), Hash.ZERO);
     }
