@@ -33,6 +33,8 @@ final class VoidEvents {
 
     /** The oldest first. Those that were overdue by that round are left out, since their actions are being sent again anyway. */
     List<Event> after(long lastRound) {
+        // The last certificate may have come in one turn with the events that decided another round.
+        uncertified.addAll(graph.takeOrdered());
         var events = new ArrayList<Event>();
         uncertified.stream().filter(round -> round.round() > lastRound).forEach(round -> events.addAll(round.events()));
         for (long round = Math.max(graph.floor(), lastRound - FRESH_ROUNDS); round <= graph.highestRound(); round++) {
