@@ -24,9 +24,6 @@ record Noise(long scatterMicros, long restartMicros, double speedRatio, long wor
 
     private static final long PAUSE_MICROS_PER_SEAT = 147;
 
-    /** A large node's collector works while it runs. The other hosts keep the pauses for which their limits were set. */
-    private static final long CONCURRENT_PAUSE_MICROS = Micros.ofMillis(2);
-
     double drawSlowness(RandomGenerator random) {
         return StrictMath.pow(speedRatio, random.nextDouble() - 0.5);
     }
@@ -35,10 +32,10 @@ record Noise(long scatterMicros, long restartMicros, double speedRatio, long wor
         return random.nextInt(-skewMillis, skewMillis + 1);
     }
 
-    Processor.Pauses pauses(Hosting hosts, int seats, RandomGenerator random) {
-        long meanMicros =
-                hosts == Hosting.SHARED ? CONCURRENT_PAUSE_MICROS : PAUSE_MICROS + seats * PAUSE_MICROS_PER_SEAT;
-        return new Processor.Pauses(() -> around(workPerPauseMicros, random), () -> around(meanMicros, random));
+    Processor.Pauses pauses(int seats, RandomGenerator random) {
+        return new Processor.Pauses(
+                () -> around(workPerPauseMicros, random),
+                () -> around(PAUSE_MICROS + seats * PAUSE_MICROS_PER_SEAT, random));
     }
 
     /** From half of the mean to one and a half times. */
