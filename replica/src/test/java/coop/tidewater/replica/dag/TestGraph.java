@@ -29,10 +29,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The graph of a {@link TestNode}, with the parts that admit events to it. */
-final class TestGraph implements EventBuffer.Listener {
+public final class TestGraph implements EventBuffer.Listener {
     final TestNode host;
     final Roster roster;
-    final Hashgraph graph;
+    public final Hashgraph graph;
     final Tips tips;
     final Availability availability;
     final EventBuffer buffer;
@@ -47,7 +47,7 @@ final class TestGraph implements EventBuffer.Listener {
     private final ForkDetector forks;
     private long serial;
 
-    TestGraph(int seats) {
+    public TestGraph(int seats) {
         this(seats, Rules.standard(seats));
     }
 
@@ -137,7 +137,7 @@ final class TestGraph implements EventBuffer.Listener {
     }
 
     /** The first supermajority of the seats, this node's among them, make all rounds up to that one. */
-    void growTo(long lastRound) {
+    public void growTo(long lastRound) {
         for (long round = tips.of(0) instanceof Event own ? own.round() + 1 : 0; round <= lastRound; round++) {
             for (int creator = 0; creator < roster.supermajority(); creator++) {
                 add(make(creator, round));
