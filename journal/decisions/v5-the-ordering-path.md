@@ -32,7 +32,7 @@ The whole node took 1.4 to 1.6 cores before and after.
 | 2 | **Parents stay bitmaps from the wire to the graph** (`Layer`, `LayeredParents`). A held event has no array of them. A walk over new ancestors lists each once, and a round remembers its lowest lot and who has the same sources | 12 µs less, and a quarter of the collector's time. The log's thread rose from 10 to 14 µs |
 | 3 | Checked events and own tickets do not wake the thread, and its queue has no lock | 12 to 13% fewer wakings with 2 to 5 together. No time that could be told from the noise |
 | 4 | Slots are spelled out only for few events, and absent parents are found by bitmaps | 2.4 kB less garbage an event (counted). No time that could be told from the noise |
-| 5 | **A peer's turn is a round of its messages,** and not one. Near peers send 2.9 a round and far ones 2, so a backlog was all theirs, and the others' events were read only to wait | Simulated, 61 nodes on shared hosts, two seeds: 11 and 9% fewer events wait. The p99 went from 1,769 to 1,507 ms, and from 1,376 to 1,401 |
+| 5 | **A peer's turn is a round of its messages,** and not one. Near peers send about 2.9 a round and far ones 2, so a backlog was all theirs, and the others' events were read only to wait | Simulated, 61 nodes on shared hosts, two seeds: 11 and 9% fewer events wait. The p99 went from 1,769 to 1,507 ms, and from 1,376 to 1,401 |
 | 6 | The log lists an event's parents layer by layer | One run at 8,000 a second on a crowded machine: its thread is back at 0.12 of the links', from 0.16 |
 
 ## On 300 real nodes
