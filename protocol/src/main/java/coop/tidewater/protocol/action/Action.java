@@ -50,10 +50,16 @@ public final class Action implements Transaction {
     /** The same array, but for a whole post. */
     private final byte[] bareBytes;
 
-    private final Hash id;
+    // Tens of thousands wait for their rounds, and a collection's pause grows with each object. So the id and the key
+    // have none.
+    private final long idFirst;
+    private final long idSecond;
+    private final long idThird;
+    private final long idFourth;
+    private final int keyStart;
+
     private final HistoryId history;
     private final long signer;
-    private final PublicKey key;
     private final long number;
     private final long expiryMillis;
     private final Operation operation;
@@ -66,7 +72,7 @@ public final class Action implements Transaction {
         in.skip(NETWORK_TAG_BYTES);
         this.history = format == VERSION ? HistoryId.FIRST : HistoryId.decodeLater(in);
         this.signer = in.varint();
-        this.key = PublicKey.decode(in);
+        this.keyStart = in.skip(PublicKey.BYTES);
         this.number = in.varint();
         this.expiryMillis = in.varint();
         int operationStart = in.position();
@@ -80,7 +86,11 @@ public final class Action implements Transaction {
                 operation instanceof Operation.WithPost whole && !whole.post().isBare()
                         ? with(whole.bare(), operationStart)
                         : bytes;
-        this.id = Hash.of(bareBytes);
+        Hash id = Hash.of(bareBytes);
+        this.idFirst = id.first();
+        this.idSecond = id.second();
+        this.idThird = id.third();
+        this.idFourth = id.fourth();
     }
 
     private byte[] with(Operation other, int operationStart) {
@@ -224,7 +234,7 @@ public final class Action implements Transaction {
         for (int index = 0; index < actions.size(); index++) {
             Action action = actions.get(index);
             byte[] bare = action.bareBytes;
-            sum += action.id.fourth() + bare[Signature.BYTES] + bare[bare.length - 1];
+            sum += action.idFourth + bare[0] + bare[Signature.BYTES] + bare[bare.length - 1];
         }
         if (sum == Long.MIN_VALUE) {
             Thread.onSpinWait(); // So that the compiler cannot drop the reads.
@@ -234,7 +244,7 @@ public final class Action implements Transaction {
     private SignedMessage signedMessage(Hash network) {
         int signedBytes = bareBytes.length - Signature.BYTES;
         var signature = Signature.decode(new Decoder(bareBytes, signedBytes, Signature.BYTES));
-        return new SignedMessage(key, message(network, bareBytes, signedBytes), signature);
+        return new SignedMessage(key(), message(network, bareBytes, signedBytes), signature);
     }
 
     private boolean provesAnyNewKey() {
@@ -250,7 +260,7 @@ public final class Action implements Transaction {
     /** The hash of all of its {@linkplain #bareBytes() bare} bytes, signature included. */
     @Override
     public Hash id() {
-        return id;
+        return new Hash(idFirst, idSecond, idThird, idFourth);
     }
 
     /** The only one in which it can take a position. */
@@ -264,7 +274,7 @@ public final class Action implements Transaction {
     }
 
     public PublicKey key() {
-        return key;
+        return PublicKey.decode(new Decoder(bareBytes, keyStart, PublicKey.BYTES));
     }
 
     public long number() {
@@ -305,12 +315,12 @@ public final class Action implements Transaction {
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof Action action && id.equals(action.id);
+        return other instanceof Action action && id().equals(action.id());
     }
 
     @Override
     public int hashCode() {
-        return id.hashCode();
+        return id().hashCode();
     }
 
     @Override
