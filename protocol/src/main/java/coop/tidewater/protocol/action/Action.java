@@ -50,16 +50,10 @@ public final class Action implements Transaction {
     /** The same array, but for a whole post. */
     private final byte[] bareBytes;
 
-    // Tens of thousands wait for their rounds, and a collection's pause grows with each object. So the id and the key
-    // have none.
-    private final long idFirst;
-    private final long idSecond;
-    private final long idThird;
-    private final long idFourth;
-    private final int keyStart;
-
+    private final Hash id;
     private final HistoryId history;
     private final long signer;
+    private final PublicKey key;
     private final long number;
     private final long expiryMillis;
     private final Operation operation;
@@ -72,7 +66,7 @@ public final class Action implements Transaction {
         in.skip(NETWORK_TAG_BYTES);
         this.history = format == VERSION ? HistoryId.FIRST : HistoryId.decodeLater(in);
         this.signer = in.varint();
-        this.keyStart = in.skip(PublicKey.BYTES);
+        this.key = PublicKey.decode(in);
         this.number = in.varint();
         this.expiryMillis = in.varint();
         int operationStart = in.position();
@@ -86,11 +80,7 @@ public final class Action implements Transaction {
                 operation instanceof Operation.WithPost whole && !whole.post().isBare()
                         ? with(whole.bare(), operationStart)
                         : bytes;
-        Hash id = Hash.of(bareBytes);
-        this.idFirst = id.first();
-        this.idSecond = id.second();
-        this.idThird = id.third();
-        this.idFourth = id.fourth();
+        this.id = Hash.of(bareBytes);
     }
 
     private byte[] with(Operation other, int operationStart) {
@@ -234,7 +224,7 @@ public final class Action implements Transaction {
         for (int index = 0; index < actions.size(); index++) {
             Action action = actions.get(index);
             byte[] bare = action.bareBytes;
-            sum += action.idFourth + bare[0] + bare[Signature.BYTES] + bare[bare.length - 1];
+            sum += action.id.fourth() + bare[Signature.BYTES] + bare[bare.length - 1];
         }
         if (sum == Long.MIN_VALUE) {
             Thread.onSpinWait(); // So that the compiler cannot drop the reads.
@@ -244,7 +234,7 @@ public final class Action implements Transaction {
     private SignedMessage signedMessage(Hash network) {
         int signedBytes = bareBytes.length - Signature.BYTES;
         var signature = Signature.decode(new Decoder(bareBytes, signedBytes, Signature.BYTES));
-        return new SignedMessage(key(), message(network, bareBytes, signedBytes), signature);
+        return new SignedMessage(key, message(network, bareBytes, signedBytes), signature);
     }
 
     private boolean provesAnyNewKey() {
@@ -260,7 +250,7 @@ public final class Action implements Transaction {
     /** The hash of all of its {@linkplain #bareBytes() bare} bytes, signature included. */
     @Override
     public Hash id() {
-        return new Hash(idFirst, idSecond, idThird, idFourth);
+        return id;
     }
 
     /** The only one in which it can take a position. */
@@ -274,7 +264,7 @@ public final class Action implements Transaction {
     }
 
     public PublicKey key() {
-        return PublicKey.decode(new Decoder(bareBytes, keyStart, PublicKey.BYTES));
+        return key;
     }
 
     public long number() {
@@ -315,12 +305,12 @@ public final class Action implements Transaction {
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof Action action && id().equals(action.id());
+        return other instanceof Action action && id.equals(action.id);
     }
 
     @Override
     public int hashCode() {
-        return id().hashCode();
+        return id.hashCode();
     }
 
     @Override
