@@ -38,7 +38,7 @@ that, for yet more processor time. They were not tried. Choosing the collector b
 
 An agent sampled allocations, and looked which had outlived the next collection. At 24,000 actions a second that was 530,000 objects and 175 MB, large arrays that are never copied included.
 
-- **The graph** is over half of the objects: some 25 for each event, of which none dies young.
+- **The graph** is over half of the objects: some 30 for each event.
 - **Decoded actions** that wait for their round have six each. Long rounds multiply them: with blocks of 14,000, they are 320,000 of the ledger's 520,000.
 - **Most bytes** are flat arrays that wait for a checkpoint, or the history coder's.
 
