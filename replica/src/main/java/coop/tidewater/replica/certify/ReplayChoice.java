@@ -31,6 +31,10 @@ final class ReplayChoice {
         loggedRound = logged.stream().mapToLong(Event::round).max().orElse(-1);
     }
 
+    boolean wasLogged(long round) {
+        return round <= loggedRound;
+    }
+
     /** While many nodes are down the blocks are few and long, so a small lag counts too if it lasts. */
     void review(BlockHeader certified, long backlogMillis, long nowMillis) {
         lagBlocks = peers.honestHeight() - certified.height();
@@ -59,7 +63,7 @@ final class ReplayChoice {
      * there is fetched as a block, unless the peers lack that, or the ledger has stood still for too long.
      */
     boolean awaitsBlockOf(OrderedRound round, BlockHeader certified, long stillMillis) {
-        return round.round() <= loggedRound
+        return wasLogged(round.round())
                 && stillMillis < STALL_MILLIS
                 && (peers.honestHeight() < 0
                         || peers.honestHeight() - certified.height() > round.round() - certified.nextRound())

@@ -76,6 +76,19 @@ class VouchingTest {
     }
 
     @Test
+    void aNodeThatHasStartedChecksNothingAheadInTheRoundsOfItsLog() {
+        var checksAll = new Vouching(
+                node.roster, Pace.standard(4), graph, tips, certifier, node.peers, node.effects, node, node.counters);
+        certifier.recovered(List.of(eventIn(1)), List.of());
+
+        checksAll.admitted(eventIn(1), 0);
+        assertThat(node.called).doesNotContain("check");
+
+        checksAll.admitted(eventIn(2), 0);
+        assertThat(node.called).containsOnlyOnce("check");
+    }
+
+    @Test
     void fewerMayWaitOnceItsItemsHaveTakenNoPositions() {
         takePart(0, 1, 2, CREATOR);
         admit(UNCHECKED_ITEMS);
