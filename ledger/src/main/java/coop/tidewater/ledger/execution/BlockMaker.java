@@ -282,15 +282,17 @@ public final class BlockMaker {
         boolean isRestart =
                 header.endsEpoch() && body.ruling().filter(Ruling::namesNobody).isPresent();
         RuleFailures failures = RuleFailures.in(body, committee.roster().mends());
-        return extend(
-                        header.timeMillis(),
-                        header.eventsHash(),
-                        body.evidence(),
-                        actions,
-                        body.holds(),
-                        failures,
-                        isRestart)
-                .link;
+        try (var _ = ReplayPrefetch.begin(actions, state, committee)) {
+            return extend(
+                            header.timeMillis(),
+                            header.eventsHash(),
+                            body.evidence(),
+                            actions,
+                            body.holds(),
+                            failures,
+                            isRestart)
+                    .link;
+        }
     }
 
     private RuleFailures noFailures() {

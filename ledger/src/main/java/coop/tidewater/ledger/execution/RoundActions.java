@@ -77,14 +77,18 @@ public record RoundActions(List<Action> all, BitSet deferred) {
         if (state.pages().areAllInMemory()) {
             return Optional.empty();
         }
-        var touches = new Touches(
+        Touches touches = certifiedTouches(state, committee);
+        Collection<List<Touch>> wanted =
+                byOwner(toPrefetch(event, touches, action -> state.standing(action, committee.histories())).stream());
+        return wanted.isEmpty() ? Optional.empty() : Optional.of(() -> wanted.forEach(state.certifiedTrees()::fetch));
+    }
+
+    static Touches certifiedTouches(State state, Committee committee) {
+        return new Touches(
                 state::certifiedAccount,
                 state::certifiedSpace,
                 state.anchor().header().timeMillis(),
                 committee.roster().mends());
-        Collection<List<Touch>> wanted =
-                byOwner(toPrefetch(event, touches, action -> state.standing(action, committee.histories())).stream());
-        return wanted.isEmpty() ? Optional.empty() : Optional.of(() -> wanted.forEach(state.certifiedTrees()::fetch));
     }
 
     /** It stops at a quarter of a block's ration, since nothing has rationed a liar's event yet. */
@@ -113,7 +117,7 @@ public record RoundActions(List<Action> all, BitSet deferred) {
                 standings.apply(action) == Standing.OPEN && numbers.add(List.of(action.signer(), action.number()));
     }
 
-    private static Collection<List<Touch>> byOwner(Stream<Touch> touches) {
+    static Collection<List<Touch>> byOwner(Stream<Touch> touches) {
         return touches.collect(Collectors.groupingBy(Touch::owner)).values();
     }
 }
