@@ -42,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** A real node's links to its peers and its API, with the metrics and the chores that run beside them. */
@@ -51,6 +52,7 @@ public final class Sockets implements Connections {
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final CompletableFuture<Mesh> links = new CompletableFuture<>();
     private final CompletableFuture<ApiServer> clients = new CompletableFuture<>();
+    private final AtomicBoolean isShortOfTime = new AtomicBoolean();
     private @Nullable ApiBudget budget;
     private @Nullable PairingsAhead pairings;
 
@@ -92,6 +94,7 @@ public final class Sockets implements Connections {
 
     @Override
     public void join() {
+        node.loop().visitOften(replica -> isShortOfTime.set(replica.isShortOfTime()));
         node.loop().lifecycle().serveOnlyOnce(warmup::isOver);
         node.loop().start(node.running().replica(), node::readableHeight, mesh()::flush);
         warmup.nodeHasOpened();
@@ -155,7 +158,7 @@ public final class Sockets implements Connections {
                 .forEach(sweeper::also);
         sweeper.also(new KeySweeper(new RetiredKeys(config.keyFile()), ledger, host::status));
         sweeper.also(new DiskWatch(disks));
-        new OldPostsWatch(new OldPostsCheck(ledger), node.threads()).startIfDue();
+        new OldPostsWatch(new OldPostsCheck(ledger), node.threads(), isShortOfTime::get).startIfDue();
         watchThreads();
     }
 

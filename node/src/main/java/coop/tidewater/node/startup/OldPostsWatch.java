@@ -9,9 +9,14 @@ import coop.tidewater.node.Node;
 import coop.tidewater.node.runtime.Threads;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
-/** Runs the {@link OldPostsCheck} to its end, on what the node leaves of a quarter of a core. */
-public record OldPostsWatch(OldPostsCheck check, Threads threads) {
+/**
+ * Runs the {@link OldPostsCheck} to its end, on what the node leaves of a quarter of a core.
+ *
+ * @param isShortOfTime while the node is, the check rests. A low priority is not enough, since a host throttles all threads alike
+ */
+public record OldPostsWatch(OldPostsCheck check, Threads threads, BooleanSupplier isShortOfTime) {
     private static final System.Logger LOG = System.getLogger(Node.class.getName());
     private static final int REST_PER_WORK = 3;
 
@@ -43,6 +48,9 @@ public record OldPostsWatch(OldPostsCheck check, Threads threads) {
     }
 
     private long restNanosAfterAStep() {
+        if (isShortOfTime.getAsBoolean()) {
+            return Long.MAX_VALUE;
+        }
         long beganNanos = System.nanoTime();
         try {
             check.step();
