@@ -9,7 +9,7 @@ All figures are real. Those from four cores shared them with the runner and its 
 
 A review's first suspect was the starting neighbour. `lab/neighbour` gives one real node of each of two networks of 300 the same eight cores, and takes those away for 60% of the time. One node is needed, and has no clients. The other starts again at the peak.
 
-| Three runs each, in turn, on a quiet machine | Before (`0d0e3a937`) | With the first two changes below |
+| Three runs each, in turn, on a quiet machine | Before (`0d0e3a937`) | With the first three changes below |
 |---|---|---|
 | The needed node's rounds in the 8 s before the start, doubled | 98; 126; 110 | 112; 106; 122 |
 | Its rounds in the start's first 16 s | 105; 107; 103 | 108; 105; 108 |
@@ -40,7 +40,7 @@ The compilers take some 20 core-seconds of that, more than any work of the node'
 | **No blocks are fetched while the state loads** | Each returner took 43 MB from the needed nodes, just when no seat was spare, and its snapshot then skipped them all. The load no longer counts as being stuck either | 300 nodes: 43 MB became 0 |
 | **The state loads at the ledger's priority, and so does the common pool work** | The applier waits for that pool, which even on healthy nodes ran for 135 ms a second and waited for 301 | With the first: the table above. On four cores 7.0 and 7.3 s became 4.7. **On 300 nodes no gain showed** (10.7 s for 10.3), in a build whose collector and checks took more |
 | Old posts wait while the ledger replays | They are stored on the applier's thread | Four cores: 12 MB of them before it was level, for 21. No time gained |
-| **No signatures are checked ahead in the rounds of the log** | Those come as blocks. But a node finds that out only after seconds, and had checked them without vectors | They took about 1.3 core-seconds of each start among 300, and 5.6 where ledgers had lagged at the kill. Not measured without them |
+| **No signatures are checked ahead in the rounds of the log** | Those come as blocks. But a node finds that out only after seconds, and had checked them without vectors | They took about a core-second of each start among 300, and 5.6 where ledgers had lagged at the kill. Not measured without them |
 | **A replay's pages are read ahead** (`ReplayPrefetch`), unless all fit in memory | See below | |
 | The check of the founding posts rests while a node is short of time | It took 70 to 100 ms a second of a starved node | Not measured |
 
@@ -52,7 +52,7 @@ The compilers take some 20 core-seconds of that, more than any work of the node'
 each page itself: that was a quarter of its processor time, and it ran for only 55% of the time. Reading them ahead had been tried and dropped, on a ledger whose files were in the cache.
 
 With it the ledger replayed 23,000 to 29,000 a second, and was level 47 s after its state had loaded. **The pair proves little:** the second run had G1 for Shenandoah, and a machine at a load of 200, on which the state took 45 s to load and the played peers sent less.
-The readers take a quarter of a core. The aim of 30 s is missed: loading alone is some 45 core-seconds, and the applier still takes 20 µs or more for an action of a member with guardians.
+The readers take a quarter of a core. The aim of 30 s is missed: the start takes some 45 core-seconds until the state is loaded, and the applier still takes 20 µs or more for an action of a member with guardians.
 
 ## Tried and dropped
 
