@@ -27,6 +27,7 @@ and it runs beside the payment's other reads. If so, the fence is filed as *over
 | Batches with sealed references | 466, 439 | 368, 580 |
 
 **Open.** The read sees only what the first life's actions have done by then, at a node that does not lag. A snapshot from before the run's fence is not told from an older store, so a key that names that run is signed.
+Keys that had passed the read when the snapshot was taken pay again, if the first life numbered them in another order and paid nothing after them: `norTwoKeysThat…` is expected to fail.
 A resumed run that reaches no node says 402, as below. No test restores a real snapshot: they play the first life by signing with the run's numbers.
 
 ## The wrong answers

@@ -16,21 +16,29 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Depart;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
+import coop.tidewater.protocol.action.ShareReferences;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.api.Request;
+import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
 import coop.tidewater.protocol.proof.Query;
 import coop.tidewater.protocol.state.UsedNumbers;
 import coop.tidewater.protocol.tree.Sorts;
+import coop.tidewater.protocol.wire.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -318,6 +326,46 @@ class PortStoreTest {
         }
     }
 
+    /** The snapshot is from after both had looked at the ledger, and before either had its number. */
+    @Test
+    @ExpectedToFail(
+            value = "v5-what-is-left-at-the-port: each rival has other terms, and no higher number is used",
+            withExceptions = AssertionError.class)
+    void norTwoKeysThatItsFirstLifeNumberedTheOtherWayRound() throws Exception {
+        var held = new LinkedHashMap<Action, Request.Tagged>();
+        try (var node = new FalseNode(asked -> {
+                    if (!(asked.request() instanceof Request.Submit submit
+                            && Action.of(submit.action().bytes()).credit().isPresent()
+                            && held.size() < 2)) {
+                        return network.ask(asked);
+                    }
+                    Action action = Action.of(submit.action().bytes());
+                    held.keySet().removeIf(earlier -> earlier.id().equals(action.id()));
+                    held.put(action, asked);
+                    var frames = new Encoder();
+                    if (held.size() == 2) {
+                        held.keySet()
+                                .forEach(each -> payWithTheNumber(
+                                        each.number(),
+                                        3 - each.credit().orElseThrow().amount()));
+                        for (Request.Tagged each : held.values()) {
+                            frames.raw(network.ask(each));
+                        }
+                    }
+                    return frames.toBytes();
+                });
+                LedgerClient delayed = clientOf(node);
+                var till = new Till(delayed, folder, account, key, List.of());
+                var calls = Executors.newVirtualThreadPerTaskExecutor()) {
+            calls.invokeAll(List.<Callable<JsonNode>>of(
+                    () -> till.pay("one", body(1), Optional.empty(), "?deadline=60"),
+                    () -> till.pay("two", body(2), Optional.empty(), "?deadline=60")));
+        }
+
+        assertThat(Statement.unopened(client, account).filter(line -> line.change() < 0))
+                .hasSize(2);
+    }
+
     @Test
     void a402ThatNamesItsRunLeavesATraceForSuchARunToo() throws IOException, InterruptedException {
         var isStalled = new AtomicBoolean();
@@ -374,6 +422,68 @@ class PortStoreTest {
                             .flatMap(line -> new SealedReferences(phone, payee).open(line).stream()))
                     .extracting(Opening::text)
                     .containsExactly("Tea");
+        }
+    }
+
+    /** A reader looks at only 256 shares of one sender, so one for each payment would lock the rest of a large batch. */
+    @Test
+    void soDoThoseOfABatchInAFewShares() throws Exception {
+        long payer = account;
+        SigningKey payersKey = key;
+        enrol();
+        long payee = account;
+        List<String> orders = IntStream.range(0, 24).mapToObj(i -> "order" + i).toList();
+        var held = new LinkedHashMap<Hash, Request.Tagged>();
+        var shares = ConcurrentHashMap.<Hash>newKeySet();
+        try (var node = new FalseNode(asked -> {
+                    if (!(asked.request() instanceof Request.Submit submit)) {
+                        return network.ask(asked);
+                    }
+                    Action action = Action.of(submit.action().bytes());
+                    if (action.operation() instanceof ShareReferences) {
+                        shares.add(action.id());
+                    }
+                    if (action.credit().isEmpty() || held.size() == orders.size()) {
+                        return network.ask(asked);
+                    }
+                    held.put(action.id(), asked);
+                    var frames = new Encoder();
+                    if (held.size() == orders.size()) {
+                        changeTheKey("rotate");
+                        for (Request.Tagged each : held.values()) {
+                            frames.raw(network.ask(each));
+                        }
+                    }
+                    return frames.toBytes();
+                });
+                LedgerClient delayed = clientOf(node);
+                var till = new Till(delayed, folder, payer, payersKey, List.of());
+                var calls = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<JsonNode> paid : calls.invokeAll(orders.stream()
+                    .<Callable<JsonNode>>map(order ->
+                            () -> till.pay(order, transfer(payer, payee, 1, ", \"reference\": \"" + order + "\"")))
+                    .toList())) {
+                assertThat(statusOf(paid.get())).isEqualTo(200);
+            }
+            for (int tries = 0; tries < 300 && !referencesOf(payee).containsAll(orders); tries++) {
+                Thread.sleep(200);
+            }
+        }
+
+        assertThat(referencesOf(payee)).containsAll(orders);
+        assertThat(shares).hasSizeLessThan(orders.size() / 2);
+    }
+
+    /** As a device reads them that has only the newest key. */
+    private List<String> referencesOf(long payee) {
+        try (var node = new FalseNode(network::ask);
+                LedgerClient phone = clientOf(node)) {
+            phone.readAs(payee, key);
+            var references = new SealedReferences(phone, payee);
+            return Statement.unopened(phone, payee)
+                    .flatMap(line -> references.open(line).stream())
+                    .map(Opening::text)
+                    .toList();
         }
     }
 

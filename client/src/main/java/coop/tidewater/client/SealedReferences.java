@@ -158,38 +158,34 @@ public final class SealedReferences {
         return ReferenceEnvelope.of(Arrays.copyOfRange(body, Math.min(Post.SALT_BYTES, body.length), body.length));
     }
 
-    /**
-     * For once an action has its receipt. If it has paid a payee who by then had replaced every key that its reference is sealed for, their
-     * hand-over may have come too early for it. So this gives it to their present keys, provided that the client reads as the action's key.
-     */
-    public static void forward(
-            LedgerClient client,
-            Action action,
-            Receipt receipt,
-            Function<SigningKey, Function<Operation, Action>> signer) {
-        if (action.operation() instanceof SealedTransfer sealed
-                && receipt.outcome().succeeded()) {
-            client.readingKeys().of(action.signer()).stream()
-                    .filter(key -> key.publicKey().equals(action.key()))
-                    .findFirst()
-                    .ifPresent(key ->
-                            new SealedReferences(client, action.signer()).forward(sealed, receipt, signer.apply(key)));
-        }
+    /** Empty unless the client reads as that key. */
+    public Optional<SigningKey> ownKey(PublicKey wanted) {
+        return client.readingKeys().of(account).stream()
+                .filter(key -> key.publicKey().equals(wanted))
+                .findFirst();
     }
 
-    private void forward(SealedTransfer sealed, Receipt receipt, Function<Operation, Action> sign) {
-        client.haveSeen(receipt.block());
-        List<PublicKey> present = devicesOf(sealed.recipient())
+    /**
+     * For once transfers to that payee have their receipts. If the payee has by then replaced every key that one is sealed for, their hand-over
+     * may have come too early for it. So this gives those to their present keys, in as few shares as can be, since a reader looks at only so many.
+     *
+     * @param made with their receipts
+     */
+    public void forward(long payee, List<Map.Entry<SealedTransfer, Receipt>> made, Function<Operation, Action> sign) {
+        made.forEach(each -> client.haveSeen(each.getValue().block()));
+        List<PublicKey> present = devicesOf(payee)
                 .orTimeout(FORWARD_READ_SECONDS, TimeUnit.SECONDS)
                 .join();
-        envelopeIn(sealed)
-                .filter(envelope -> !present.isEmpty() && present.stream().noneMatch(envelope::isAddressedTo))
-                .flatMap(envelope -> ownSecretOf(envelope, contextOf(account, sealed.recipient())))
-                .ifPresent(secret -> send(
-                        sealed.recipient(),
-                        present,
-                        List.of(Map.entry(receipt.outcome().created().orElseThrow(), secret)),
-                        sign));
+        made.stream()
+                .flatMap(each -> envelopeIn(each.getKey())
+                        .filter(envelope ->
+                                !present.isEmpty() && present.stream().noneMatch(envelope::isAddressedTo))
+                        .flatMap(envelope -> ownSecretOf(envelope, contextOf(account, payee)))
+                        .map(secret ->
+                                Map.entry(each.getValue().outcome().created().orElseThrow(), secret))
+                        .stream())
+                .gather(Gatherers.windowFixed(SECRETS_PER_SHARE))
+                .forEach(secrets -> send(payee, present, secrets, sign));
     }
 
     /** For checks against paying twice, so one that does not open may be called anything. */

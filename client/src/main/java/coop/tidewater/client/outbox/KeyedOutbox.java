@@ -13,7 +13,6 @@ import coop.tidewater.protocol.action.Action;
 import coop.tidewater.protocol.action.Fence;
 import coop.tidewater.protocol.action.Opening;
 import coop.tidewater.protocol.action.Operation;
-import coop.tidewater.protocol.action.SealedTransfer;
 import coop.tidewater.protocol.action.Verdict;
 import coop.tidewater.protocol.crypto.Hash;
 import coop.tidewater.protocol.crypto.SigningKey;
@@ -384,9 +383,7 @@ public final class KeyedOutbox implements AutoCloseable {
 
     /** The caller does not wait for it. */
     private void forwardReference(Action action, Receipt receipt) {
-        if (action.operation() instanceof SealedTransfer) {
-            Thread.startVirtualThread(() -> outbox.forwardReference(action, receipt));
-        }
+        var _ = outbox.forwardReference(action, receipt);
     }
 
     /** An old copy of the store lacks the action that was signed in its place. */

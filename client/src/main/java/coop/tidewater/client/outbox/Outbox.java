@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -64,6 +65,7 @@ public final class Outbox {
     private final LedgerClient client;
     private final OutboxFolder folder;
     private final Runnable afterReading;
+    private final Forwarding forwarding;
     private volatile boolean heedsOtherDevices;
     private volatile Progress kept;
 
@@ -80,6 +82,7 @@ public final class Outbox {
         this.afterReading = afterReading;
         this.client = client;
         this.folder = new OutboxFolder(path, client.verifier().network());
+        this.forwarding = new Forwarding(client, this::signerFor);
         folder.resume(client);
         this.kept = new Progress(client.position(), client.lastRestart());
     }
@@ -370,7 +373,7 @@ public final class Outbox {
     /** The caller's very last step: if it is killed before, its repeat must find the action. */
     public void close(Sent sent) throws IOException {
         if (Files.exists(folder.fileOf(sent.action()))) {
-            forwardReference(sent.action(), sent.receipt());
+            forwardReference(sent.action(), sent.receipt()).join();
         }
         if (Intention.isRemembered(sent.action())) {
             folder.close(sent.action(), Optional.of(sent));
@@ -379,13 +382,8 @@ public final class Outbox {
         }
     }
 
-    /** The payment is made whatever comes of this, so it does not throw. {@link SealedReferences#shareWith} does the same later. */
-    void forwardReference(Action action, Receipt receipt) {
-        try {
-            SealedReferences.forward(client, action, receipt, key -> signerFor(action.signer(), key));
-        } catch (CompletionException | UncheckedIOException _) {
-            // The payee's former key, and the payer's, still open it.
-        }
+    CompletableFuture<Void> forwardReference(Action action, Receipt receipt) {
+        return forwarding.begin(action, receipt);
     }
 
     private List<Action> pendingFor(Intention intent) throws IOException {
