@@ -80,3 +80,8 @@ The last may yet be the only cure for the real freeze, but the simulator could n
   Knowing at once that it is needed does not shorten that.
 - A node that has stopped its peers' pushes sees no voters, so it still takes 2 s to notice a silent death.
 - A node whose links' thread is starved pulls what is only unread: one real node asked for 3,100 events in a second, and got 1,400 twice. Real nodes behind 50 Mbit/s asked for about 1,000 a second each, and took 7 s to stop the pushes.
+
+## A changed test
+
+`HoardsTest#hoardsBeyondAnAllowanceStopNoRound` ran one seed, and asked that a tip be passed over in it. With seven nodes that happens under three seeds of six, before this change and after it, but no longer under the first.
+It now runs three seeds. Every action must get its receipt in each, and a tip must be passed over in one.
