@@ -43,3 +43,5 @@ No single step is wrong. On shared hosts, those 14 s are:
 | 3 | Six empty rounds, and ordering the next | Or what was signed in the blackout would get a time from before it |
 
 Busy hosts give every start 11 s before its replica runs, which predates joining the graph first. They were left as they are, so that versions can be compared. No real network has had this workload.
+
+`BlackoutTest.andWithinTenSecondsOfThePower` is expected to fail. Its thirteen nodes take 16 s.
