@@ -28,7 +28,7 @@ class StarvedNodeTest {
 
     private static final Conditions LATE = Conditions.TARGET.withDelay(Micros.ofMillis(300));
 
-    private record Glance(Progress progress, long highestRound, long checked, long countersigned) {}
+    private record Glance(Progress progress, long highestRound, long carried, long checked, long countersigned) {}
 
     private final Map<Double, Glance> seen = new HashMap<>();
 
@@ -47,6 +47,20 @@ class StarvedNodeTest {
         assertThat(at(8.9).checked).isEqualTo(at(6).checked);
         assertThat(at(13).progress.isCurrent()).isTrue();
         assertThat(at(13).checked).isGreaterThan(at(8.9).checked);
+    }
+
+    /** It is on time again, but its thread stays full. A busy node has far more to hand on than its peers can carry. */
+    @Test
+    void itKeepsUpWithTheGraphAndCarriesNothing() {
+        Script busy = script().asAmong300().withOneBusyNode().withStandIns();
+        Script script = straining(starving(busy, List.of(STARVED), 3, 5), List.of(STARVED), 5, 14);
+
+        Result result = looking(script, 8, 13.9).run(14);
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(at(13.9).progress.mode()).isEqualTo(Mode.EXECUTING);
+        assertThat(at(13.9).progress.round()).isGreaterThanOrEqualTo(at(13.9).highestRound - 1);
+        assertThat(at(13.9).carried).isEqualTo(at(8).carried);
     }
 
     /** Four others withhold their shares and one ledger is held, which leaves six. */
@@ -167,6 +181,7 @@ class StarvedNodeTest {
                         new Glance(
                                 starved.progress().orElseThrow(),
                                 world.highestRound(),
+                                starved.counts().of(Mark.ITEMS_CARRIED),
                                 starved.counts().of(Mark.ITEMS_CHECKED),
                                 starved.counts().of(Mark.BLOCKS_COUNTERSIGNED)));
             }));
