@@ -17,7 +17,8 @@ their power were spare for six. Others went by the last five rounds, so the dead
 | One that has not voted since its start waits 5 s before it takes itself for awaited, unless voters or links are too few | It would need seconds to help, and its pulls slow the voters |
 | Behind a slow link a round is overdue only after 400 ms. A graph that is also behind goes by links | See the wrong guesses |
 
-Peers that are gone are asked for events last, and what was asked of them is asked again when this node finds itself awaited.
+A node that is awaited asks peers that are gone for events last, and asks again for what it had asked of them. At first every node did so, as in the table, and `ReturnIntoAnOverloadTest#andIfTheyHaveNone`
+failed by one block. It passes with the narrower rule, but how that rule moved it was not traced, so its margin may be chance.
 
 **Simulated** (`NoSeatToSpareTest`, 16 nodes, one seed): a healthy node's longest round, in ms. The slow nodes have 300 ms of delay, so their rounds take 330 to 380.
 
