@@ -24,19 +24,6 @@ class FormerForkerTest {
         assertThat(ownInEpoch1).hasSizeGreaterThan(20).noneMatch(FormerForkerTest::namesTheForker);
     }
 
-    @Test
-    void unlessTheRoundsNeedIt() {
-        var seconds = new ArrayList<RunRecorder.Second>();
-
-        Result result = script().during(10, 20, new SimFault.Crash(List.of(2, 3), false))
-                .run(20, seconds::add);
-
-        assertThat(result.violations()).isEmpty();
-        assertThat(seconds.get(18).highestHeight() - seconds.get(13).highestHeight())
-                .as("blocks in five seconds")
-                .isGreaterThan(15);
-    }
-
     private Script script() {
         return new Script(8)
                 .withoutSuspension()

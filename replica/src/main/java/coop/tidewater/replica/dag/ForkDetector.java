@@ -3,6 +3,7 @@ package coop.tidewater.replica.dag;
 import static coop.tidewater.replica.Tuning.CANDIDATES;
 import static coop.tidewater.replica.Tuning.FRESH_ROUNDS;
 import static coop.tidewater.replica.Tuning.LATE_MILLIS;
+import static coop.tidewater.replica.Tuning.STUCK_MILLIS;
 import static coop.tidewater.replica.Tuning.SWEEP_MILLIS;
 
 import coop.tidewater.hashgraph.Hashgraph;
@@ -78,11 +79,15 @@ public final class ForkDetector {
 
     /** The proof must hold: one that did not would count as a forgery of this node's. */
     public void caught(ForkProof proof) {
-        tips.caughtForking(proof.creator());
-        forkers.put(proof.creator(), new Caught(proof, graph.highestRound(), clock.nowMillis()));
-        accuse(proof);
+        shun(new Caught(proof, graph.highestRound(), clock.nowMillis()));
         passOn(proof);
         counters.add(Mark.FORKERS_FOUND);
+    }
+
+    private void shun(Caught forker) {
+        tips.caughtForking(forker.proof.creator());
+        forkers.put(forker.proof.creator(), forker);
+        accuse(forker.proof);
     }
 
     /** Each node tells a few, so nearly all know within a round or two. Those that did not would build on the next forks, and hold up another round. */
@@ -96,14 +101,14 @@ public final class ForkDetector {
         peers.sendToSeated(peer -> told.get(peer.id), new Message.ForkAlert(proof));
     }
 
-    /** A convicted key leaves with the epoch if it can, so one that is still seated may have escaped its proof. */
+    /**
+     * A convicted key leaves with the epoch if it can, so one that is still seated may have escaped its proof. It counts as caught long ago,
+     * or it could fork the epoch's first and fullest rounds, and have accomplices build on that.
+     */
     public void inheritFrom(ForkDetector earlier) {
         earlier.proofs.values().stream()
                 .flatMap(proof -> proof.carriedOver(earlier.roster, committee).stream())
-                .forEach(proof -> {
-                    tips.forkedEarlier(proof.creator());
-                    accuse(proof);
-                });
+                .forEach(proof -> shun(new Caught(proof, -FRESH_ROUNDS, clock.nowMillis() - STUCK_MILLIS)));
     }
 
     /** For a proof from the log, made out for that roster. Nobody else may have it, and it may not have been ordered. */
