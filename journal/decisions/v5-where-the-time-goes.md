@@ -17,3 +17,10 @@ as in the worst tenth of version 4's runs.
 
 1. Does that bring the freezes back, with the old code?
 2. What is left of them with the first changes, which have run only in the simulator and as single nodes?
+
+## The third table
+
+**The questions,** written before the run. Voting only has been rebuilt, the old collector is back, and a change of epoch loses no events. The simulator has again missed what the real machines showed.
+
+1. With the same fifteen machines throttled, does the kill still freeze receipts, and what is the p99 of the whole of `crashes.json`?
+2. What are the waits with liars, and with ten million members? Do the final checks pass?
