@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seat 0 of 300, with all its links up unless a test cuts them. */
 class QuorumTest {
@@ -136,6 +137,16 @@ class QuorumTest {
         assertThat(quorum.arePeersMoving()).isTrue();
 
         sweepFor(SWEEP_MILLIS);
+        assertThat(quorum.isAwaited()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("A node that is sent no events goes by links, which outlast a loss of power")
+    void aNodeThatFollowsOnlyTheBlocksNoticesASilentDeathAsSoon() {
+        roundsBy(0, 0, 5);
+
+        sweepFor(LATE_MILLIS);
+
         assertThat(quorum.isAwaited()).isTrue();
     }
 
