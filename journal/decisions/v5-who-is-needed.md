@@ -85,4 +85,4 @@ The last may yet be the only cure for the real freeze, but the simulator could n
 ## A changed test
 
 `HoardsTest#hoardsBeyondAnAllowanceStopNoRound` ran one seed, and asked that a tip be passed over in it. With seven nodes that happens under three seeds of six, before this change and after it, but no longer under the first.
-It now runs three seeds. Every action must get its receipt in each, and a tip must be passed over in one.
+It now runs three seeds. Every action must get its receipt in each, and a tip must be passed over under a named one: the second with seven nodes, and otherwise the first, as before.

@@ -61,13 +61,14 @@ class HoardsTest {
 
     /** A single victim's tip is too dear for the others only at some moments. */
     @ParameterizedTest
-    @CsvSource({"4, 1, 16, 0", "4, 3, 16, 1000000", "7, 1, 16, 500000", "16, 11, 16, 0"})
-    void hoardsBeyondAnAllowanceStopNoRound(int nodes, int victims, int layers, int payloadBytes) {
+    @CsvSource({"4, 1, 16, 0, 1", "4, 3, 16, 1000000, 1", "7, 1, 16, 500000, 2", "16, 11, 16, 0, 1"})
+    void hoardsBeyondAnAllowanceStopNoRound(int nodes, int victims, int layers, int payloadBytes, int dearSeed) {
         List<Counts> runs = IntStream.rangeClosed(1, 3)
                 .mapToObj(seed -> goesOn(attack(nodes, seed, victims, layers, payloadBytes)))
                 .toList();
 
         assertThat(runs).anyMatch(counts -> counts.of(Mark.TIPS_PASSED_OVER) > 0);
+        assertThat(runs.get(dearSeed - 1).of(Mark.TIPS_PASSED_OVER)).isPositive();
     }
 
     /** Nobody forks, so this can be done again and again. A hoard that comes at the wrong moment is not built on, and goes stale. */

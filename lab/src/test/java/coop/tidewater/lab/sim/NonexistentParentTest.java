@@ -30,6 +30,7 @@ class NonexistentParentTest {
 
     private final Set<Integer> admitters = new HashSet<>();
     private @Nullable Event haunted;
+    private long lastAdmissionMillis;
 
     /** Node 0 takes the event at once, and may name it. So the others must take it too, once their own floors have passed the nonexistent parent. */
     @ParameterizedTest
@@ -41,6 +42,9 @@ class NonexistentParentTest {
         assertThat(admitters)
                 .as("those that had to wait for the nonexistent parent")
                 .containsAll(TRAILERS);
+        assertThat(lastAdmissionMillis)
+                .as("within the run, and not only after a stall has emptied their buffers")
+                .isLessThan(10_000);
         assertThat(result.violations()).isEmpty();
         assertThat(result.counts().of(Mark.FORKS_TAKEN_AS_CLAIMED)
                         + result.counts().of(Mark.FORKS_TAKEN_AS_BACKED)
@@ -74,6 +78,7 @@ class NonexistentParentTest {
             public void logged(Event event) {
                 if (event.equals(haunted)) {
                     admitters.add(machine.id());
+                    lastAdmissionMillis = machine.nowMillis();
                 }
             }
 

@@ -53,6 +53,29 @@ class EventBufferTest {
         assertThat(requests()).contains(EventRequest.parentsOf(early.ref()));
     }
 
+    /** Peers with a higher floor have taken the event unchecked, and may have built on it. */
+    @Test
+    void anEventWithANonexistentParentIsAdmittedAsSoonAsTheFloorPassesThat() {
+        var others = new ArrayList<EventRef>();
+        for (int round = 0; round <= 3; round++) {
+            others.clear();
+            for (int creator = 0; creator < LIAR; creator++) {
+                Event event = parts.make(creator, round);
+                parts.add(event);
+                others.add(event.ref());
+            }
+        }
+        others.addFirst(new EventRef(new Slot(LIAR, 1, 0), Hash.ZERO));
+        Event haunted = event(new Slot(LIAR, 4, 0), others);
+        buffer.receive(LIAR, CompactEvent.whole(haunted));
+
+        buffer.certifiedThrough(DEPTH + 1);
+        assertThat(admitted).doesNotContain(haunted);
+
+        buffer.certifiedThrough(DEPTH + 2);
+        assertThat(admitted).contains(haunted);
+    }
+
     /** Or a liar that was first to send an event could keep its parents' hashes from this node. */
     @Test
     void whoeverHoldsADescendantIsAskedForThemToo() {

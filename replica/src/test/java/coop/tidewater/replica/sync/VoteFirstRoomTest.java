@@ -12,6 +12,7 @@ import coop.tidewater.protocol.event.Payload;
 import coop.tidewater.protocol.event.Slot;
 import coop.tidewater.protocol.roster.EpochId;
 import coop.tidewater.replica.TestNode;
+import coop.tidewater.replica.Tuning;
 import coop.tidewater.replica.certify.Certifier;
 import coop.tidewater.replica.host.Mode;
 import coop.tidewater.replica.wire.CompactEvent;
@@ -104,6 +105,24 @@ class VoteFirstRoomTest {
         voteFirst.sweep(false, true, true);
         peersReach(200);
         assertThat(voteFirst.isOn()).isTrue();
+    }
+
+    @Test
+    void itsQuorumTellsItOfThatStopNeitherEarlyNorLate() {
+        voteFirst.yieldsLink(true);
+        LongStream.range(100, 200).forEach(this::sweepWithItsQuorum);
+        LongStream.range(1, Tuning.STUCK_MILLIS / Tuning.SWEEP_MILLIS).forEach(_ -> sweepWithItsQuorum(199));
+        assertThat(voteFirst.isWilling()).isFalse();
+
+        sweepWithItsQuorum(199);
+        sweepWithItsQuorum(200);
+        assertThat(voteFirst.isOn()).isTrue();
+    }
+
+    private void sweepWithItsQuorum(long height) {
+        node.peers.seated().forEach(peer -> node.peers.claims(peer.id, height, 0));
+        node.peers.quorum().sweep(height, true, _ -> true);
+        voteFirst.sweep(false, true, node.peers.quorum().arePeersStuck());
     }
 
     private static CompactEvent eventOf(long round) {
