@@ -8,4 +8,4 @@
 
 **What was changed** is the guide's sentence, and no behaviour. Returning those of accepted tenants was considered, but a deposit mostly lapses after its tenant has left. Anybody can return it with `schedule send`. The page now [shows it first](bug-v5-page-12-what-waits.md) to the tenant, and to the landlord or its officers, with a button that returns it.
 
-**Run again** on real processes, the case still shows: the mirror does not return the deposit. It has no test that is expected to fail.
+**Run again** on real processes, the case still shows: the mirror does not return the deposit. `LapsedDepositTest` shows it, and is expected to fail. There the tenant's own mirror does return it.

@@ -67,6 +67,7 @@ The readers take a quarter of a core. The aim of 30 s is missed: the start takes
 ## What stands in the way
 
 The time to serve is the snapshot's end, plus its age times 40,000 / (R − 40,000), where R is the rate of replaying. One thread sets R, and a throttled host halves it. Such a node gains nothing until the load falls, whatever its start costs.
+That is n-32. `ReturnOnAThrottledHostTest` shows it among four simulated nodes, with a light load and ledgers slowed to match, and is expected to fail: on half a core the returner's lag grows from 113 to 164 blocks in the last five seconds.
 
 The simulator shows it too. Among 61 on shared hosts, with the faults of `crashes.json` at seconds 10, 70 and 90 and 100 s of the peak, seed 2 breaks P6. It looks like a stall in fetching lines, and is none: two returners were level only a minute
 after the load had ended, and then filled in three skipped blocks' lines a second. 125 were left when the 120 s were over.

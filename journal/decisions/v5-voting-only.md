@@ -71,6 +71,7 @@ So a level ledger now executes, lag alone is no reason, and coding yields. A mod
 ## What is left
 
 - **A thread that gets under about a quarter of a core still falls out,** with all else shed. Only a cheaper event, or slower rounds for all, would help it.
+  `StarvedThreadTest` shows it among 13 simulated nodes, and is expected to fail. With half a core for all its threads, of which the host keeps a third, the node is 26 rounds behind, and the third second after the kill has no receipt. With a whole core it keeps up.
 - **The last form had not run on 300 real nodes** when this was written.
 - **Most of the older half-states stay.** A countersigner's eighth was deleted and came back, since countersigning no longer begins the state. `VoteFirst` and `ReplayChoice` also serve nodes that return, and small networks.
 - A node in the state does not see which items are repeats, so it may build on a creator of junk that others shun.

@@ -46,7 +46,7 @@ The ration, the budget of memory, the rents and the outboxes were only read by a
 | n-4, 6, 8, 9, 10, 12, 13, 18, 19, 20, 23, 24, 25, 26, 39, 40, 47, 48, 54, 61, 62, 75, 76, 78, 79, 80, 82, 83, 85, 89, 90, 91, 93, 95 to 98, 108, 109, operate-1, operate-2 | Yes |
 | In part: liars-4; clients-7; n-5 for a held rent; n-101's section titles | **None** |
 | In part: page-7, 11 and 12. The rest of page-1 to 16 and user-4 in the page were mended later, each with a test in a browser | Yes |
-| user-5, where only the guide's sentence was changed | **None** |
+| user-5, where only the guide's sentence was changed; n-32 | Yes |
 | n-21, n-22 and blackout-1, which need 300 nodes | **None** |
 | All other rows, which nobody has worked on. [An earlier list](920-a-verdict-for-every-known-bug.md) has many of them, and still calls some mended ones open | **None** |
 
