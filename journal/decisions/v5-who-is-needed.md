@@ -18,7 +18,7 @@ their power were spare for six. Others went by the last five rounds, so the dead
 | Behind a slow link a round is overdue only after 400 ms. A graph that is also behind goes by links | See the wrong guesses |
 
 A node that is awaited asks peers that are gone for events last, and asks again for what it had asked of them. At first every node did so, as in the table, and `ReturnIntoAnOverloadTest#andIfTheyHaveNone`
-failed by one block. It passes with the narrower rule, but how that rule moved it was not traced, so its margin may be chance.
+failed by one block. It passes with the narrower rule, but [by chance](../bugs/bug-v5-a-restart-at-the-end-of-the-patience.md).
 
 **Simulated** (`NoSeatToSpareTest`, 16 nodes, one seed): a healthy node's longest round, in ms. The slow nodes have 300 ms of delay, so their rounds take 330 to 380.
 

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The simulator's own demand for progress, when it takes the network to have healed and it has not. */
 class PatienceTest {
@@ -87,5 +88,28 @@ class PatienceTest {
                 .singleElement()
                 .satisfies(
                         violation -> assertThat(violation.examples().getFirst()).contains("node 3"));
+    }
+
+    /** The patience ends at second 121. The second motion has nothing left to vote on, so it restarts its node and is through at once. */
+    private static Result withALastRestartAt(double second) {
+        return new Script(4)
+                .moving(100, Membership.Kind.UPGRADE, 2)
+                .moving(second, Membership.Kind.UPGRADE, 2)
+                .run(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {118, 121.1})
+    void aNodeThatTheLastMotionRestartsHasTimeToComeBack(double second) {
+        assertThat(withALastRestartAt(second).violations()).isEmpty();
+    }
+
+    /** Seed 70105404. */
+    @Test
+    @ExpectedToFail(
+            value = "v5-a-restart-at-the-end-of-the-patience: the node has only what is left of the two minutes",
+            withExceptions = AssertionError.class)
+    void alsoJustBeforeThePatienceEnds() {
+        assertThat(withALastRestartAt(120.7).violations()).isEmpty();
     }
 }
