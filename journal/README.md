@@ -42,6 +42,15 @@ The subjects:
 - [Three searches and a record, at 76a84ced6](decisions/v5-three-searches-and-a-record.md)
 - [What the fixes of version 5 cost](decisions/v5-what-the-fixes-cost.md)
 - [Where the known bugs stand](decisions/v5-where-the-known-bugs-stand.md)
+- [A node that starts again](decisions/v5-a-node-that-starts-again.md)
+- [Shared hosts in the simulator](decisions/v5-shared-hosts.md)
+- [The collector stays, again](decisions/v5-the-collector-stays-again.md)
+- [The ordering path, for a starved thread](decisions/v5-the-ordering-path.md)
+- [Voting only](decisions/v5-voting-only.md)
+- [What is left of a node's cost](decisions/v5-what-is-left-of-a-nodes-cost.md)
+- [What liars cost](decisions/v5-what-liars-cost.md)
+- [Where the time goes, with a third down](decisions/v5-where-the-time-goes.md)
+- [Who is needed](decisions/v5-who-is-needed.md)
 
 ## The order
 

@@ -84,6 +84,26 @@ An id such as `clients-3` names the search that found the bug. Searches of diffe
 - [user-4 and user-6: An approval that no longer counted, and an export without months](v5-user-4-6-an-approval-and-an-export.md)
 - [user-5: A landlord's mirror did not return a lapsed deposit](v5-user-5-a-lapsed-deposit.md)
 - [What is left at the port](v5-what-is-left-at-the-port.md)
+- [Of a batch that crossed a rotation, only 256 references reached the new key](bug-v5-a-batch-crossed-a-rotation.md)
+- [A late round served all returning nodes at once](bug-v5-a-late-round-served-returners-unpaced.md)
+- [The simulator gave a restarted node 0.6 s to come back](bug-v5-a-restart-at-the-end-of-the-patience.md)
+- [A silent death cost seconds more than a kill](bug-v5-a-silent-death-cost-more-than-a-kill.md)
+- [At a change of epoch, some actions waited two seconds more](bug-v5-an-epochs-last-round-was-not-carried-again.md)
+- [In a blackout reads were given up, and receipts resumed late (blackout-1)](bug-v5-blackout-1.md)
+- [A node without a state relayed nothing, and left its clients unanswered](bug-v5-no-relay-without-a-state.md)
+- [page-1, page-2 and page-6: The words about a rent disagreed with its arrears](bug-v5-page-1-2-6-the-words-about-a-rent.md)
+- [page-11: A member's reader could not read on the page](bug-v5-page-11-a-members-reader.md)
+- [page-12: The Account tab left out unsent wages, lapsed deposits and changes of rent](bug-v5-page-12-what-waits.md)
+- [page-14: Another spelling, or a renamed register, opened second accounts](bug-v5-page-14-second-accounts.md)
+- [page-15: A vouched name did not follow to a new device, and nothing said so](bug-v5-page-15-a-name-on-a-new-device.md)
+- [page-16: A rent was overdue before it began](bug-v5-page-16-overdue-before-it-began.md)
+- [page-3 and page-13: A schedule moved money without saying so, and showed nothing in a stall](bug-v5-page-3-13-a-schedule-moved-money-in-silence.md)
+- [page-4 and page-10: A swap was "Approved" too early, and "stays owed" when it bounced](bug-v5-page-4-10-a-swap.md)
+- [page-5: Closing an account said that its monthly payments end](bug-v5-page-5-closing-an-account.md)
+- [page-7: A reference to a treasury was sealed from its officers](bug-v5-page-7-a-reference-to-a-treasury.md)
+- [page-8: A device that was being removed was not told so](bug-v5-page-8-a-leaving-device.md)
+- [page-9: A bookkeeper heard "No mandate allows that" for two different causes](bug-v5-page-9-a-bookkeepers-refusal.md)
+- [operate-1, operate-2: a restored node that takes no calls did not find its peers](v5-operate-1-2-peers-that-a-restored-node-missed.md)
 
 ## The order, gossip and Byzantine nodes
 

@@ -42,15 +42,25 @@ The ration, the budget of memory, the rents and the outboxes were only read by a
 
 | Ids | Expected failure |
 |---|---|
-| In part: n-3, n-64, n-65, n-66, n-102, user-2, 3, 7, limits-1 in a rescue, a port that is resumed from a snapshot of its memory | Yes |
-| n-4, 6, 8, 9, 10, 12, 13, 18, 19, 20, 23, 24, 25, 26, 39, 40, 47, 48, 54, 61, 62, 75, 76, 78, 79, 80, 82, 83, 85, 89, 90, 91, 93, 95 to 98, 108, 109, operate-1, operate-2 | Yes |
+| In part: n-3, n-47, n-66, n-102, user-2, 3, 7, limits-1 in a rescue, a port that is resumed from a snapshot of its memory | Yes |
+| n-4, 6, 8, 9, 10, 12, 13, 18, 19, 20, 23, 24, 25, 26, 39, 40, 54, 61, 62, 75, 76, 78, 79, 80, 82, 83, 85, 89, 90, 91, 93, 95 to 98, 108, 109 | Yes |
 | In part: liars-4; clients-7; n-5 for a held rent; n-101's section titles | **None** |
 | In part: page-7, 11 and 12. The rest of page-1 to 16 and user-4 in the page were mended later, each with a test in a browser | Yes |
 | user-5, where only the guide's sentence was changed; n-32 | Yes |
-| n-21, n-22 and blackout-1, which need 300 nodes | **None** |
+| In part: n-21 and blackout-1 | Yes |
+| n-22, which [no run has shown again](v5-where-the-time-goes.md); n-27, n-29 to n-31, which are timings; TypeScript's forwarding of many references | **None** |
 | All other rows, which nobody has worked on. [An earlier list](920-a-verdict-for-every-known-bug.md) has many of them, and still calls some mended ones open | **None** |
 
-Of the losses, n-47 has had no attempt, and n-48 has a fix that waits for a run at full size. n-4, n-6, n-25, n-108 and n-109 were analysed, and nothing was built.
+n-48, n-64, n-65, operate-1 and operate-2 were mended later. Another model tried the port, the forwarding of references and the restored node on real processes, and only read the shards' changes and the leaving. Nobody else has tried the page's mends.
+n-4, n-6, n-25, n-108 and n-109 were analysed, and nothing was built.
+
+## Leads
+
+- A simulated node that returned on a throttled host called itself current while 152 blocks behind, where 64 are allowed.
+- `ReturnIntoAnOverloadTest.andIfTheyHaveNone` passes by one block. Of eight seeds, one would fail before the work on speed, and two after. The scenario `hoard-after-pause` is as near its limit.
+- Two real submissions got *wrong-key* during pauses, under a load that rotates keys. Cold nodes on full cores vote only for up to 30 s, with no fault.
+- Voting only was tried by another model on 9 and 13 real nodes, without liars, partitions or heavy load. The changes after `d7e27c2f0` and those for liars were not.
+- `bench --real-nodes 1` collapsed in 9 of 12 runs with 12 cores for its generator.
 
 ## Changed tests that nobody else has checked
 
