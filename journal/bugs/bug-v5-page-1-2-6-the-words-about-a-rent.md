@@ -11,3 +11,6 @@ answered that May was paid (page-2). A landlord read "650.00. Paid for Feb" of a
 A month that is partly paid ahead had the same fault, and is mended with it. `isDue` is gone. The landlord's list now reads the claims as well as the rents at each look.
 
 **Tests.** The first three of `web/browser/rent-words.test.ts`.
+
+**A fault of this fix.** A rent's row showed "Stop it" at once, and its words and its button to pay only when they had been read. That button then took the place under a finger that was aiming at "Stop it", and opened the review of a payment.
+`taps.test.ts` failed once for it, on a busy machine. The rows now appear together, when all have been read.

@@ -36,7 +36,7 @@ public record Metrics(PrometheusRegistry registry) {
     public void watch(RealEffects parts, Counters tally, Ledger ledger) {
         watchProcess();
         new QuotaMetrics(ledger, registry).register();
-        watchReplica(parts.loop(), tally);
+        watchReplica(parts.loop(), tally, ledger);
         gauge("commons_log_backlog_bytes", "Events not yet in the log", parts.log()::backlogBytes);
         gauge("commons_events_unapplied", "Events with payload not yet applied", parts.signatures()::eventsHeld);
         counter(
@@ -189,16 +189,18 @@ public record Metrics(PrometheusRegistry registry) {
         gauge("commons_disk_used_bytes", "The size of the data folder", () -> bytesUnder(dataFolder.toFile()));
     }
 
-    private void watchReplica(ReplicaLoop loop, Counters tally) {
+    private void watchReplica(ReplicaLoop loop, Counters tally, Ledger ledger) {
         loop.stageMetrics().register(registry);
         registry.register(new SpanMetrics(tally.spans()));
         CounterWithCallback.builder()
                 .name("commons_seat_awaited_seconds_total")
                 .help("How long this node's events have waited for that seat's, as their last source")
                 .labelNames("seat")
-                .callback(report -> tally.spans()
-                        .awaitedMillisBySeat()
-                        .forEach((seat, millis) -> report.call(millis / 1e3, seat.toString())))
+                .callback(report -> {
+                    var awaited = new TreeMap<>(tally.spans().awaitedMillisBySeat());
+                    ledger.head().nextRoster().seats().forEach(seat -> awaited.putIfAbsent(seat.id(), 0L));
+                    awaited.forEach((seat, millis) -> report.call(millis / 1e3, seat.toString()));
+                })
                 .register(registry);
         gauge("commons_replica_backlog", "Inputs waiting for the replica", loop::backlog);
         progress(loop, "commons_epoch", "The roster's epoch", Progress::epoch);

@@ -1,6 +1,6 @@
 // Keeps the members' page on the device, so that it opens at once, and while its host is down; and shows the mirror's pushes.
 // It is no guard against the host: the browser takes a new version of this file from there whenever it can.
-const PAGE_HASH = "sha256-W0SERgf6FHEIi2c0aJlYF67qw1xPjIiwR1L7p+P6oCs=";
+const PAGE_HASH = "sha256-cc/UncS0tnMcWPh2D+5IgOvOOk4g57DrTrU1VJveFFM=";
 const PAGE = new URL(".", location.href).href;
 const CACHE = "commons-page";
 
