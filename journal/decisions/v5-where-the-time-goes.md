@@ -99,6 +99,16 @@ so only the simulator and single nodes say what each gains: see [voting only](v5
 | With 201 up, the better 90% | 24 | 10 | 0.3 | **62** | 4 | 119, 40 |
 | With 201 up, the throttled tenth | 17 | 7 | 0.4 | 19 | **56** | 96, 518 |
 
+## What it costs four nodes
+
+Real: `overload.json` as the benchmarks' page runs it, three times in turn on an idle machine. Every promise was kept. The host was busy in the old code's first run. Nothing is lost, and the aim of 3.5 s is missed as before.
+
+| | `334dfbe71` | `a46a3afa4` |
+|---|---|---|
+| p99 at the peak, ms | 305; 206; 257 | 206; 226; 202 |
+| Goodput at 120,000 a second, in thousands | 51; 65; 65 | 67; 64; 69 |
+| p99 of the whole run, s | 12.8; 9.2; 9.4 | 8.9; 9.2; 8.9 |
+
 ## What stands in the way
 
 1. **With no seat to spare, a round is the slowest host's time to take in 200 events and send its own.** The last source was made 140 ms after the round's start, and took 188 to come. The wait is 4.75 such rounds, so even steady seconds have a p99 of 1.7 to 2.7 s.
