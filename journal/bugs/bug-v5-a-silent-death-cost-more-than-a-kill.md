@@ -9,3 +9,6 @@
 **The fix.** [One class counts the voters](../decisions/v5-who-is-needed.md), by links, rounds and time. Those that are gone are asked last. The round now takes 872 ms, and 876 after a kill.
 
 **Tests.** `NoSeatToSpareTest`, of whose five cases four failed before, and `QuorumTest`. The mutant is `the-silent-are-counted`.
+
+**A fault of this fix.** Silent peers were at last avoided only by a node that the others waited for. In a round that is stuck for everybody, nodes then asked paused peers again, and the scenario `hoard-after-pause` missed its limit of 4,500 ms
+with a p99 of 4,653 (simulated, one seed). They are now also avoided while the peers are stuck, which gives 3,555. Avoiding them whenever the node is needed gave the same, and changes more.

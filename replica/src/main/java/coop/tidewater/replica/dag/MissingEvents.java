@@ -119,7 +119,8 @@ final class MissingEvents {
         fetcher.keepTo(budget);
         // While the others go on, a peer that makes no events is as good a source as any.
         Predicate<Peer> isGone =
-                peer -> peers.quorum().isAwaited() && peers.quorum().isGone(roster.creatorOf(peer.id));
+                peer -> (peers.quorum().isAwaited() || peers.quorum().arePeersStuck())
+                        && peers.quorum().isGone(roster.creatorOf(peer.id));
         fetcher.askLast(isGone);
         this.chains =
                 new ChainPulls(peers, clock, peer -> buffered.hasAnyBy(roster.creatorOf(peer.id)), isGone, this::ask);
